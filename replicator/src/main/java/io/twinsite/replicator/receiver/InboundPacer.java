@@ -1,6 +1,5 @@
 package io.twinsite.replicator.receiver;
 
-import io.twinsite.model.MutationRanges;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.wire.Message;
 import java.util.ArrayList;
@@ -82,7 +81,7 @@ public final class InboundPacer {
     }
 
     void recordBatch(InboundSession session, Message.Batch batch, long nowNanos) {
-        long sizeBytes = MutationRanges.sumSizeBytes(batch.mutations());
+        long sizeBytes = batch.sizeBytes();
         if (sizeBytes >= MIN_LARGE_BATCH_BYTES && !isStalledAlone(session)) {
             long lastSequence = batch.mutations().getLast().sequence();
             pendingBatches.add(new PendingBatch(session, lastSequence, sizeBytes, nowNanos, guaranteedCount > 0));
@@ -105,7 +104,7 @@ public final class InboundPacer {
 
     private static boolean isLarge(Message message) {
         return switch (message) {
-            case Message.Batch batch -> MutationRanges.sumSizeBytes(batch.mutations()) >= MIN_LARGE_BATCH_BYTES;
+            case Message.Batch batch -> batch.sizeBytes() >= MIN_LARGE_BATCH_BYTES;
             case Message.Fragment fragment -> fragment.last();
             case Message.Bodies _ -> true;
             default -> false;

@@ -113,7 +113,8 @@ final class OutboundSession {
             return 0;
         }
         List<Mutation> batch = readNextBatch();
-        long sizeBytes = MutationRanges.sumSizeBytes(batch);
+        var message = new Message.Batch(partition, batch);
+        long sizeBytes = message.sizeBytes();
         sentSequence = batch.getLast().sequence();
         // A rewound batch advances no checkpoint, so no acknowledgement would return its credit.
         if (sentSequence > highestSentSequence) {
@@ -124,7 +125,7 @@ final class OutboundSession {
         }
         context.sentCount += batch.size();
         context.elidedCount += BatchReader.countOmittedBodies(batch);
-        sendMessage(new Message.Batch(partition, batch), sizeBytes);
+        sendMessage(message, sizeBytes);
         return batch.size();
     }
 

@@ -1,6 +1,7 @@
 package io.twinsite.replicator.wire;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationRanges;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import java.util.List;
@@ -21,8 +22,12 @@ public sealed interface Message {
     /** Starts a handshake, which replaces any earlier one. */
     record Open(int partition, long nonce, StreamOffer offer) implements ToTarget {}
 
-    /** One or more consecutive mutations that the target commits together. */
-    record Batch(int partition, List<Mutation> mutations) implements ToTarget {}
+    /** One or more consecutive mutations that the target commits together. {@code sizeBytes} is not transmitted. */
+    record Batch(int partition, List<Mutation> mutations, long sizeBytes) implements ToTarget {
+        public Batch(int partition, List<Mutation> mutations) {
+            this(partition, mutations, MutationRanges.sumSizeBytes(mutations));
+        }
+    }
 
     /** Answers a {@link BodyRequest} up to {@code throughSequence} with the entries that the source holds. */
     record Bodies(int partition, long throughSequence, List<Mutation> mutations) implements ToTarget {}

@@ -17,9 +17,10 @@ sealed interface MutationChunk {
 
     /** Returns a chunk of {@code mutations}, which must not be empty. Keeps no reference to the list. */
     static MutationChunk of(List<Mutation> mutations) {
-        return MutationRanges.sumSizeBytes(mutations) <= 2L * MAX_BYTES
-                ? new Encoded(mutations)
-                : new Unencoded(List.copyOf(mutations));
+        long sizeBytes = MutationRanges.sumSizeBytes(mutations);
+        return sizeBytes <= 2L * MAX_BYTES
+                ? new Encoded(mutations, sizeBytes)
+                : new Unencoded(List.copyOf(mutations), sizeBytes);
     }
 
     /** Decodes a result of {@link #toByteArray}. */
@@ -48,10 +49,10 @@ sealed interface MutationChunk {
         private final int[] entryBytes;
         private final byte[] bytes;
 
-        private Encoded(List<Mutation> mutations) {
+        private Encoded(List<Mutation> mutations, long sizeBytes) {
             firstSequence = mutations.getFirst().sequence();
             entryBytes = new int[mutations.size()];
-            var writer = new ByteWriter(Math.toIntExact(MutationRanges.sumSizeBytes(mutations))
+            var writer = new ByteWriter(Math.toIntExact(sizeBytes)
                     + mutations.size() * HEADROOM_BYTES_PER_ENTRY);
             for (int index = 0; index < entryBytes.length; index++) {
                 entryBytes[index] = mutations.get(index).getSizeBytes();
@@ -82,7 +83,7 @@ sealed interface MutationChunk {
     }
 
     /** Holds a large body, which only a flush thread copies. */
-    record Unencoded(List<Mutation> mutations) implements MutationChunk {
+    record Unencoded(List<Mutation> mutations, long sizeBytes) implements MutationChunk {
         @Override
         public long getFirstSequence() {
             return mutations.getFirst().sequence();
@@ -100,7 +101,7 @@ sealed interface MutationChunk {
 
         @Override
         public byte[] toByteArray() {
-            return new Encoded(mutations).toByteArray();
+            return new Encoded(mutations, sizeBytes).toByteArray();
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.twinsite.store.shard;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,67 +39,53 @@ public record StoreSettings(
             512 << 10);
 
     public StoreSettings withRetentions(Duration newTombstoneRetention, @Nullable Duration newConflictRetention) {
-        return new StoreSettings(
-                newTombstoneRetention,
-                newConflictRetention,
-                clockSkewBound,
-                maxPendingBytes,
-                maxDeferredReplies,
-                minFreeDiskBytes,
-                changeFeedBytes,
-                backlogBudgetBytes,
-                entryFragmentBytes);
+        return createCopy(copy -> {
+            copy.tombstoneRetention = newTombstoneRetention;
+            copy.conflictRetention = newConflictRetention;
+        });
     }
 
     public StoreSettings withClockSkewBound(Duration newBound) {
-        return new StoreSettings(
-                tombstoneRetention,
-                conflictRetention,
-                newBound,
-                maxPendingBytes,
-                maxDeferredReplies,
-                minFreeDiskBytes,
-                changeFeedBytes,
-                backlogBudgetBytes,
-                entryFragmentBytes);
+        return createCopy(copy -> copy.clockSkewBound = newBound);
     }
 
     public StoreSettings withMemoryBudgets(long newMaxPendingBytes, int newChangeFeedBytes) {
-        return new StoreSettings(
-                tombstoneRetention,
-                conflictRetention,
-                clockSkewBound,
-                newMaxPendingBytes,
-                maxDeferredReplies,
-                minFreeDiskBytes,
-                newChangeFeedBytes,
-                backlogBudgetBytes,
-                entryFragmentBytes);
+        return createCopy(copy -> {
+            copy.maxPendingBytes = newMaxPendingBytes;
+            copy.changeFeedBytes = newChangeFeedBytes;
+        });
     }
 
     public StoreSettings withBacklogBudget(long newBudgetBytes) {
-        return new StoreSettings(
-                tombstoneRetention,
-                conflictRetention,
-                clockSkewBound,
-                maxPendingBytes,
-                maxDeferredReplies,
-                minFreeDiskBytes,
-                changeFeedBytes,
-                newBudgetBytes,
-                entryFragmentBytes);
+        return createCopy(copy -> copy.backlogBudgetBytes = newBudgetBytes);
     }
 
     public StoreSettings withEntryFragmentBytes(int newFragmentBytes) {
+        return createCopy(copy -> copy.entryFragmentBytes = newFragmentBytes);
+    }
+
+    private StoreSettings createCopy(Consumer<MutableCopy> modifier) {
+        var copy = new MutableCopy();
+        modifier.accept(copy);
         return new StoreSettings(
-                tombstoneRetention,
-                conflictRetention,
-                clockSkewBound,
-                maxPendingBytes,
+                copy.tombstoneRetention,
+                copy.conflictRetention,
+                copy.clockSkewBound,
+                copy.maxPendingBytes,
                 maxDeferredReplies,
                 minFreeDiskBytes,
-                changeFeedBytes,
-                backlogBudgetBytes,
-                newFragmentBytes);
+                copy.changeFeedBytes,
+                copy.backlogBudgetBytes,
+                copy.entryFragmentBytes);
+    }
+
+    private final class MutableCopy {
+        Duration tombstoneRetention = tombstoneRetention();
+        @Nullable Duration conflictRetention = conflictRetention();
+        Duration clockSkewBound = clockSkewBound();
+        long maxPendingBytes = maxPendingBytes();
+        int changeFeedBytes = changeFeedBytes();
+        long backlogBudgetBytes = backlogBudgetBytes();
+        int entryFragmentBytes = entryFragmentBytes();
     }
 }
