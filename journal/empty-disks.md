@@ -56,3 +56,20 @@ The import now starts once the log's reset is durable, at the cost of one sync p
 
 A review found the same order of writes in an import that is aborted before that sync, by a timeout or a new leader. The
 abort now waits for the sync too.
+
+## One order for every discard
+
+A change of history, a forced recovery elsewhere and a removal still emptied the log and the engine together. A test
+blocked a group that way: a replica heard of a forced recovery, flushed its emptied engine and lost power, and then the
+recovering node lost its disk. A power loss one sync later blocks the group in either order, so no promise was broken, but
+two orders were one too many. `discardData` now always clears the engine after the sync, and the Raft simulator's state
+machine fails any clear whose state record is not yet durable.
+
+| Possible race with the deferred clear | Why it cannot happen, or does no harm |
+|---|---|
+| An apply | Only durable entries are applied, and they are written after the reset |
+| A snapshot import, or an export by a new leader | Both wait in the same durability queue, behind the clear |
+| A query of a replica that does not lead | It sees the old state for one more sync, as if the message had arrived later |
+
+Wrong guess: that the clear which a boot resumes could be deferred too. The log then already holds durable entries of the
+new epoch, and a test applied them to the old state. That clear runs at once, since its record is durable already.

@@ -1,7 +1,6 @@
 package io.twinsite.raft;
 
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /**
  * The data of one replica, whatever its role: term, memberships, log and state machine. Keeps them consistent with each
@@ -195,16 +194,17 @@ final class Replica {
         return !hasData() && memberships.isInitial();
     }
 
-    /** Empties the log and the state machine. The term and the committed membership stay. */
+    /**
+     * Empties the log now, and the state machine once that is durable: after a crash, an empty state machine beside the
+     * old log would count as a lost disk. The term and the committed membership stay.
+     *
+     * <p>The clear precedes every later apply, import and leadership, because each of them waits for a later write.
+     */
     void discardData() {
         resetLog(LogPosition.ZERO);
-        clearStateMachine(Runnable::run);
-    }
-
-    /** Empties the log now, and the state machine once that is durable, which precedes any later apply or import. */
-    void discardLogThenState() {
-        resetLog(LogPosition.ZERO);
-        clearStateMachine(shard.durability::runWhenDurable);
+        pendingClearCount++;
+        writeState();
+        shard.durability.runWhenDurable(this::completeClear);
     }
 
     /** Replaces the log with an empty one after {@code base}, which is where the state machine now is. */
@@ -219,7 +219,10 @@ final class Replica {
 
     private void completeInterruptedWrites(PersistentState state) {
         if (state.isClearPending()) {
-            clearStateMachine(Runnable::run);
+            // This must not wait for a sync, because the log may already hold applicable entries.
+            pendingClearCount = 1;
+            appliedIndex = 0;
+            completeClear();
         }
         for (MembershipRecord record : memberships.pending()) {
             if (record.position().term() == bootstrapTerm) {
@@ -241,14 +244,12 @@ final class Replica {
                 && term == log.getLastPosition().term();
     }
 
-    private void clearStateMachine(Executor executor) {
-        appliedIndex = 0;
-        pendingClearCount++;
-        writeState();
-        executor.execute(() -> stateMachine.clearState(() -> {
+    /** Requires a durable state record with {@link PersistentState#isClearPending}. */
+    private void completeClear() {
+        stateMachine.clearState(() -> {
             pendingClearCount--;
             writeState();
-        }));
+        });
     }
 
     private boolean isInLog(LogPosition position) {

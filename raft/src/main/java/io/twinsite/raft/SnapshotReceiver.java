@@ -110,17 +110,13 @@ final class SnapshotReceiver {
         if (transfer == null) {
             return;
         }
-        SnapshotImport target = transfer.target;
+        if (transfer.target != null) {
+            transfer.target.abort();
+        }
         transfer = null;
         shard.snapshotImports.release(1);
-        if (target == null) {
-            replica.discardLogThenState();
-        } else {
-            target.abort();
-            // A crash could still restore the state from before the import, which a later removal must not leave
-            // behind.
-            replica.discardData();
-        }
+        // A crash could still restore the state from before the import, which a later removal must not leave behind.
+        replica.discardData();
     }
 
     private void finishImport(SnapshotImport target, LogPosition position) {

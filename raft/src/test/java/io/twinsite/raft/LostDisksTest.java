@@ -64,6 +64,47 @@ class LostDisksTest {
     }
 
     @Test
+    void survivesEmptyDiskAfterAnotherReplicaLostPowerWhileDiscardingItsData() {
+        long acknowledgedValue = commitWithoutNodeC();
+        cluster.waitUntil(() -> cluster.getValues(nodeB.nodeId, GROUP).contains(acknowledgedValue));
+        nodeB.compactLogs(true);
+        cluster.loop.advanceTime(100);
+        nodeB.minSyncMillis = 50;
+        nodeB.maxSyncMillis = 50;
+        nodeA.raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+        cluster.waitUntil(() -> cluster.getStatus(nodeB.nodeId, GROUP).lastIndex() == 0);
+
+        nodeB.flushEngine();
+        restartWithDisk(nodeB, nodeB.copyDiskWithoutUnsyncedWrites());
+        wipeNodes(List.of(nodeA));
+        cluster.invariants.clearHistory();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getValues(nodeC.nodeId, GROUP)).contains(acknowledgedValue);
+    }
+
+    @Test
+    void completesInterruptedClearBeforeApplyingEntriesOfNewEpoch() {
+        long survivingValue = cluster.commitValues(GROUP, 1);
+        cluster.waitUntilConverged();
+        long lostValue = commitWithoutNodeC();
+        nodeB.flushEngine();
+        var engineBeforeClear = nodeB.copyDisk().engine();
+        nodeB.minFlushMillis = 60_000;
+        nodeC.raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+        cluster.network.healLinks();
+        assertConvergesTo(survivingValue, lostValue);
+        assertThat(nodeB.isClearDurablyPending(GROUP)).isTrue();
+        assertThat(nodeB.copyDisk().engine()).isEqualTo(engineBeforeClear);
+
+        nodeB.minSyncMillis = 50;
+        nodeB.maxSyncMillis = 50;
+        restartWithDisk(nodeB, nodeB.copyDisk());
+
+        assertConvergesTo(survivingValue, lostValue);
+    }
+
+    @Test
     void blocksIfSecondDiskIsLostAfterItReportedToTheFirst() {
         commitWithoutNodeC();
         cluster.network.dropFilter = message -> message instanceof Message.VoteRequest;

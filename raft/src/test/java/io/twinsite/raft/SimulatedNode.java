@@ -20,6 +20,7 @@ final class SimulatedNode implements RaftHost {
     MultiRaft raft;
     int minSyncMillis;
     int maxSyncMillis = 2;
+    int minFlushMillis;
     private final SimulatedCluster cluster;
     private Disk disk = Disk.createEmpty();
     private int crashCount;
@@ -93,6 +94,11 @@ final class SimulatedNode implements RaftHost {
         SimulatedLogStore durableStore = disk.logStore().copyDurableWrites();
         return durableStore.getLastIndex(groupId) > 0
                 && PersistentState.decode(durableStore.getState(groupId)).isInitialized();
+    }
+
+    boolean isClearDurablyPending(int groupId) {
+        byte[] state = disk.logStore().copyDurableWrites().getState(groupId);
+        return state != null && PersistentState.decode(state).isClearPending();
     }
 
     long getLogReadCount() {

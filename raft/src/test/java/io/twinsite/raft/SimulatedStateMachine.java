@@ -186,6 +186,7 @@ final class SimulatedStateMachine implements StateMachine {
 
     @Override
     public void clearState(Runnable onDurable) {
+        requireContract(node.isClearDurablyPending(groupId), "a clear is logged durably before it starts");
         discardValues();
         cluster.countEvent("state cleared");
         scheduleFlush(onDurable);
@@ -198,7 +199,7 @@ final class SimulatedStateMachine implements StateMachine {
 
     private void scheduleFlush(Runnable onDurable) {
         durabilityCallbacks.add(onDurable);
-        node.scheduleTurn(cluster.random.nextInt(100), this::flushState);
+        node.scheduleTurn(node.minFlushMillis + cluster.random.nextInt(100), this::flushState);
     }
 
     private void requireContract(boolean condition, String rule) {
