@@ -52,8 +52,7 @@ sealed interface MutationChunk {
         private Encoded(List<Mutation> mutations, long sizeBytes) {
             firstSequence = mutations.getFirst().sequence();
             entryBytes = new int[mutations.size()];
-            var writer = new ByteWriter(Math.toIntExact(sizeBytes)
-                    + mutations.size() * HEADROOM_BYTES_PER_ENTRY);
+            var writer = new ByteWriter(Math.toIntExact(sizeBytes) + mutations.size() * HEADROOM_BYTES_PER_ENTRY);
             for (int index = 0; index < entryBytes.length; index++) {
                 entryBytes[index] = mutations.get(index).getSizeBytes();
                 mutations.get(index).writeTo(writer);

@@ -81,7 +81,10 @@ public record StoreSettings(
 
     private final class MutableCopy {
         Duration tombstoneRetention = tombstoneRetention();
-        @Nullable Duration conflictRetention = conflictRetention();
+
+        @Nullable
+        Duration conflictRetention = conflictRetention();
+
         Duration clockSkewBound = clockSkewBound();
         long maxPendingBytes = maxPendingBytes();
         int changeFeedBytes = changeFeedBytes();
