@@ -884,6 +884,7 @@ components:
         backlog_count: { type: integer, format: int64 }
         verified_partition_count: { type: integer }
         partition_count: { type: integer }
+        scanned_fraction: { type: number, minimum: 0, maximum: 1, description: The estimated share of all keys compared so far. }
         document_count: { type: integer, format: int64 }
         replica_count: { type: integer }
         difference_count: { type: integer, format: int64 }

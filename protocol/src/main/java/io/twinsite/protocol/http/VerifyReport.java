@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The progress or the result of a verification.
  *
  * @param backlogCount the mutations that replication has yet to resolve, while {@code DRAINING}
+ * @param scannedFraction the share of all keys compared so far, from 0 to 1, estimated from the scan positions
  * @param documentCount the keys compared so far, tombstones included
  * @param replicaCount the replicas compared so far
  * @param differences the first {@link #MAX_DIFFERENCES} of {@code differenceCount} differing keys
@@ -17,6 +18,7 @@ public record VerifyReport(
         long backlogCount,
         int verifiedPartitionCount,
         int partitionCount,
+        double scannedFraction,
         long documentCount,
         int replicaCount,
         long differenceCount,

@@ -58,8 +58,9 @@ final class PartitionVerifier {
                                 .toList(),
                         MAX_POSTPONED_SUSPECTS);
             }
-            start = digests.getFirst().end();
-            Blocking.sleepFor(progress.recordRange(digests.getFirst().keyCount()));
+            RangeDigest range = digests.getFirst();
+            Blocking.sleepFor(progress.recordRange(range.end() - start, range.keyCount()));
+            start = range.end();
         }
         return suspects;
     }

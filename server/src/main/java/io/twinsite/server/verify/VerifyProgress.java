@@ -1,6 +1,7 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.protocol.http.VerifyReport;
+import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ final class VerifyProgress {
     private long nextScanNanos = startNanos;
     private int verifiedPartitionCount;
     private int replicaCount;
+    private long scannedPositionCount;
     private long keyCount;
     private long differenceCount;
 
@@ -28,8 +30,12 @@ final class VerifyProgress {
         this.keysPerSecond = keysPerSecond;
     }
 
-    /** Counts a compared range, and returns how long its thread must sleep to stay within the rate limit. */
-    synchronized Duration recordRange(int rangeKeyCount) {
+    /**
+     * Counts a compared range of {@code positionCount} scan positions, and returns how long its thread must sleep to stay
+     * within the rate limit.
+     */
+    synchronized Duration recordRange(long positionCount, int rangeKeyCount) {
+        scannedPositionCount += positionCount;
         keyCount += rangeKeyCount;
         long nowNanos = System.nanoTime();
         long delayNanos =
@@ -75,6 +81,7 @@ final class VerifyProgress {
                 backlogCount,
                 verifiedPartitionCount,
                 partitionCount,
+                (double) scannedPositionCount / ScanOrder.END / partitionCount,
                 keyCount,
                 replicaCount,
                 differenceCount,

@@ -16,8 +16,10 @@ import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.verify.ReplicaAccess.KeySample;
+import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +102,31 @@ class PartitionVerifierTest {
     void failsWithoutVerdictWhenReplicationIsStalled() {
         assertThatThrownBy(() -> verifyReplicas(List.of(sampleEast(2)), List.of(sampleWest(1)), Duration.ZERO))
                 .hasMessageContaining("first_key=pallet-7");
+    }
+
+    @Test
+    void advancesScannedFractionWithEachRangeOfUnfinishedPartition() {
+        var progress = new VerifyProgress(2, Integer.MAX_VALUE);
+        var reports = new ArrayList<VerifyReport>();
+        var replica = new ReplicaAccess() {
+            @Override
+            public RangeDigest digestRange(NodeId node, RangeQuery query) {
+                reports.add(progress.createReport(VerifyReport.State.COMPARING, 0));
+                return new RangeDigest(query.start() + ScanOrder.END / 4, 10, new long[BUCKET_COUNT], List.of());
+            }
+
+            @Override
+            public KeySamples sampleKeys(NodeId node, KeyQuery query) {
+                throw new AssertionError("no key differs");
+            }
+        };
+        var options = new VerifyOptions(Duration.ZERO, false, Integer.MAX_VALUE);
+
+        new PartitionVerifier(replica, 0, List.of(EAST), options, progress).scanRanges();
+
+        assertThat(reports).extracting(VerifyReport::scannedFraction).containsExactly(0.0, 0.125, 0.25, 0.375);
+        assertThat(reports).extracting(VerifyReport::verifiedPartitionCount).containsOnly(0);
+        assertThat(progress.createFinalReport().scannedFraction()).isEqualTo(0.5);
     }
 
     private static VerifyReport verifyReplicas(List<KeySample> eastSamples, List<KeySample> westSamples) {

@@ -18,6 +18,8 @@ import java.time.Duration;
 
 /** Shows the progress and the result of a comparison of all replicas, which a node carries out. */
 public final class Verification {
+    private static final int PERCENT = 100;
+
     private Verification() {}
 
     public static ApiRequest createRequest(Duration drainTimeout) {
@@ -65,10 +67,14 @@ public final class Verification {
                     0, 0, () -> "Waiting for replication; backlog: " + formatCount(report.backlogCount()));
         } else {
             progressBar.updateProgress(
-                    report.verifiedPartitionCount(),
-                    report.partitionCount(),
-                    () -> formatCount(report.documentCount()) + " keys compared");
+                    getCompletedPercent(report), PERCENT, () -> formatCount(report.documentCount()) + " keys compared");
         }
+    }
+
+    /** A node of release 0.1.0 reports no {@code scannedFraction}, so finished partitions count too. */
+    static int getCompletedPercent(VerifyReport report) {
+        double verifiedFraction = (double) report.verifiedPartitionCount() / report.partitionCount();
+        return (int) (PERCENT * Math.max(report.scannedFraction(), verifiedFraction));
     }
 
     private static String describeReplica(ReplicaView replica) {
