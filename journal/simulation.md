@@ -60,6 +60,30 @@ and a key that changed in the fraction of a second before it steps down. Narrow 
 It once appeared to be caught, at seed 2920, but that was the stale announcement above: a failing seed must be read, not
 just counted. The simulator has since gained one-sided connection resets and CAS updates through a second client.
 
+## Routing
+
+Clients and streams retry, so a wrong route showed only if it blocked progress for 60 s. `Routing` compares every node's
+directory with the real leaders from the first quiescence on, and extends each run until it has done so for 2 s.
+
+It found no wrong route, but seed 487 of the first 600 broke the documented equality of map revisions. A node resumed
+from a pause of 5 s, in which its claims had expired, and first read a delayed announcement of term 2. It followed that
+and then term 5 again, which left its revision 4 above the other nodes' until a restart. An SDK that has read such a map
+ignores the other nodes' next four.
+
+| Option | Verdict |
+|---|---|
+| Compute the revision from the present terms alone | It would fall after a partition's terms go back, and SDKs would keep the old map |
+| Send the history ID with each claim | Exact, but changes the wire format |
+| **Follow a lower term only if it is announced again, at least 1 s after it found the claim expired** | Chosen. Costs 2 s on the nodes that remember a wiped partition's term |
+
+A node that hears nothing from the leader for 6 s, and two stale announcements 1 s apart, can still diverge.
+
+| Seeded bug | First failing seed | Reported as |
+|---|--:|---|
+| `slow-announcement-repeat` | 6 | A node does not name the leader |
+| `no-local-claim-expiry` | 1302 | A node does not name the leader |
+| `follow-delayed-claim` | 487 | Different map revisions |
+
 ## Time without a quorum
 
 `LockDeadline` does not count the time in which a leader cannot commit, such as while the voter that it needs receives a
@@ -76,3 +100,4 @@ snapshot. With that time counted, 5,000 seeds from 776000 also passed at eccb9c4
 | 3e2c8c2 | 1000000-1099999 | 1: [an interrupted import counted as an empty disk](empty-disks.md#an-import-that-looked-like-an-empty-disk) |
 | 788cf0e | 2000000-2099999 | 0 |
 | 9767daf | 3000000-3099999 | 0 |
+| 4d361b1 | 4000000-4014999 | 0 |

@@ -87,6 +87,17 @@ public final class Simulation {
         workload.startProbes(cluster.getSettings().partitionCount());
         waitUntilQuiescent();
         invariants.onQuiescence();
+        waitUntilRoutingIsChecked();
+    }
+
+    private void waitUntilRoutingIsChecked() {
+        long deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+        while (!invariants.isRoutingChecked()) {
+            if (scheduler.getNowNanos() > deadlineNanos) {
+                throw new Violation("liveness: leaders still change 60 s after the last request");
+            }
+            runFor(CHECK_INTERVAL);
+        }
     }
 
     private void runFor(Duration duration) {

@@ -18,6 +18,9 @@ public final class LeaderDirectory {
     // A restored or wiped partition restarts at lower terms, so a claim that is no longer repeated must expire.
     private static final long CLAIM_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Shorter than the interval between announcements, and longer than a burst of delayed ones. */
+    private static final long MIN_CHALLENGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /**
      * A consistent copy of the local site's leaders.
      *
@@ -32,6 +35,10 @@ public final class LeaderDirectory {
     private final long[] remoteTerms;
     private final long[] localClaimNanos;
     private final long[] remoteClaimNanos;
+
+    /** When a lower term first found the local claim expired, or else the time of that claim. */
+    private final long[] localChallengeNanos;
+
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile long revision;
     private int knownNodeCount;
@@ -44,6 +51,7 @@ public final class LeaderDirectory {
         remoteTerms = new long[partitionCount];
         localClaimNanos = new long[partitionCount];
         remoteClaimNanos = new long[partitionCount];
+        localChallengeNanos = new long[partitionCount];
     }
 
     /** Returns the leader's node number, or {@link #NO_LEADER} if none has been announced. */
@@ -81,7 +89,13 @@ public final class LeaderDirectory {
         if (!replacesClaim(term, localTerms[partition], nowNanos - localClaimNanos[partition])) {
             return;
         }
+        // Following a delayed claim and then the leader again would leave this revision above the other nodes' for
+        // good.
+        if (term < localTerms[partition] && recordChallenge(partition, nowNanos) < MIN_CHALLENGE_NANOS) {
+            return;
+        }
         localClaimNanos[partition] = nowNanos;
+        localChallengeNanos[partition] = nowNanos;
         if (term != localTerms[partition] || nodeNumber != localLeaders.get(partition)) {
             localLeaders.set(partition, nodeNumber);
             revision += Math.max(
@@ -97,6 +111,14 @@ public final class LeaderDirectory {
             remoteTerms[partition] = term;
             remoteClaimNanos[partition] = nowNanos;
         }
+    }
+
+    /** Returns the nanoseconds since a lower term first found the claim of {@code partition} expired. */
+    private long recordChallenge(int partition, long nowNanos) {
+        if (localChallengeNanos[partition] == localClaimNanos[partition]) {
+            localChallengeNanos[partition] = nowNanos;
+        }
+        return nowNanos - localChallengeNanos[partition];
     }
 
     private static boolean replacesClaim(long term, long claimedTerm, long claimAgeNanos) {

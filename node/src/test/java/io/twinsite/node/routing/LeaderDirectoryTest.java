@@ -33,8 +33,21 @@ final class LeaderDirectoryTest {
         assertThat(directory.getLeader(Site.EAST, 0)).isEqualTo(1);
 
         directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(10).toNanos());
+        directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(12).toNanos());
         assertThat(directory.getLeader(Site.EAST, 0)).isEqualTo(2);
         assertThat(directory.getRevision()).isEqualTo(10);
+    }
+
+    @Test
+    void keepsRevisionWhenDelayedClaimsOfLowerTermArriveAfterEachPause() {
+        for (int resumeSeconds = 0; resumeSeconds <= 20; resumeSeconds += 10) {
+            long resumeNanos = Duration.ofSeconds(resumeSeconds).toNanos();
+            directory.recordLocalLeader(0, 2, 2, resumeNanos);
+            directory.recordLocalLeader(0, 2, 2, resumeNanos + 1);
+            directory.recordLocalLeader(0, 1, 9, resumeNanos + 2);
+        }
+
+        assertThat(directory.getRevision()).isEqualTo(9);
     }
 
     @Test

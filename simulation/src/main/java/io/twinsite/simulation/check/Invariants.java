@@ -10,10 +10,12 @@ import java.util.List;
 /** Passes every observation to all the checkers. */
 public final class Invariants implements Invariant {
     private final CommitHistory history;
+    private final Routing routing;
     private final List<Invariant> invariants;
 
     public Invariants(SimulatedCluster cluster) {
         history = new CommitHistory(cluster.getScheduler());
+        routing = new Routing(cluster, history);
         invariants = List.of(
                 new RaftSafety(history),
                 history,
@@ -23,7 +25,13 @@ public final class Invariants implements Invariant {
                 new ExactlyOneVerdict(cluster, history),
                 new LockExclusion(cluster.getScheduler(), history),
                 new LockDeadline(cluster, history),
-                new Convergence(cluster, history));
+                new Convergence(cluster, history),
+                routing);
+    }
+
+    /** Returns whether the leaders have been stable for long enough to check every node's routes. */
+    public boolean isRoutingChecked() {
+        return routing.isComplete();
     }
 
     /** Limits the checks to what is still promised once {@code site} has gone backward. */

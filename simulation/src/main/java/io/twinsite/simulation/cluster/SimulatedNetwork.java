@@ -13,6 +13,7 @@ public final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final List<Rule> rules = new ArrayList<>();
     private final long[][] lastArrivalNanos;
+    private long lastFaultNanos;
 
     /** A network fault. */
     @FunctionalInterface
@@ -32,6 +33,11 @@ public final class SimulatedNetwork {
         return () -> rules.remove(rule);
     }
 
+    /** Returns the last time at which a rule took over a frame, or released one. */
+    public long getLastFaultNanos() {
+        return lastFaultNanos;
+    }
+
     void sendFrame(SimulatedNode sender, SimulatedNode receiver, Runnable onArrival) {
         boolean isSameSite = sender.getId().site() == receiver.getId().site();
         long delayNanos = (isSameSite ? 0 : CROSS_SITE_DELAY_NANOS)
@@ -42,8 +48,13 @@ public final class SimulatedNetwork {
                     Math.max(arrivals[receiver.getIndex()], scheduler.getNowNanos() + delayNanos);
             scheduler.scheduleAfter(arrivals[receiver.getIndex()] - scheduler.getNowNanos(), onArrival);
         };
+        Runnable lateDelivery = () -> {
+            lastFaultNanos = scheduler.getNowNanos();
+            delivery.run();
+        };
         for (var rule : rules) {
-            if (rule.interceptFrame(sender.getId(), receiver.getId(), delivery)) {
+            if (rule.interceptFrame(sender.getId(), receiver.getId(), lateDelivery)) {
+                lastFaultNanos = scheduler.getNowNanos();
                 return;
             }
         }

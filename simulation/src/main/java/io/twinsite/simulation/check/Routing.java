@@ -1,0 +1,128 @@
+package io.twinsite.simulation.check;
+
+import io.twinsite.model.Site;
+import io.twinsite.node.NodeId;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * From the first quiescence on, every node names a partition's leader once that has led for one announcement interval.
+ * At a site whose terms went backward, the older claim must expire first and the new one must be repeated. The nodes of
+ * any other site also agree on the map's revision.
+ */
+final class Routing implements Invariant {
+    // These repeat docs/architecture.md, so that a change of the production constants fails the check.
+    private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration TIMEOUT_AFTER_DISASTER = Duration.ofSeconds(9);
+
+    /** Covers the cross-site delay and the tick interval. */
+    private static final Duration DELIVERY_DELAY = Duration.ofMillis(100);
+
+    private final SimulatedCluster cluster;
+    private final CommitHistory history;
+    private final Map<GroupId, StablePeriod> periods = new HashMap<>();
+    private boolean isEnabled;
+
+    private record Claim(NodeId node, long term) {}
+
+    /** The time since which exactly the replicas in {@code claims} consider themselves leader. */
+    private record StablePeriod(List<Claim> claims, long startNanos) {}
+
+    Routing(SimulatedCluster cluster, CommitHistory history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    @Override
+    public void onQuiescence() {
+        isEnabled = true;
+    }
+
+    @Override
+    public void onTimeElapsed(long elapsedNanos) {
+        if (!isEnabled) {
+            return;
+        }
+        for (var group : cluster.getGroups()) {
+            updatePeriod(group);
+            if (getNanosSinceDeadline(group) >= 0) {
+                cluster.findLeader(group).ifPresent(this::checkDirectories);
+            }
+        }
+        for (var site : Site.values()) {
+            if (history.isIntact(site) && isChecked(site, Duration.ZERO)) {
+                checkRevisions(site);
+            }
+        }
+    }
+
+    /** Returns whether every route has been checked for a whole interval, in which any competing claim is repeated. */
+    boolean isComplete() {
+        return isChecked(Site.EAST, REPEAT_INTERVAL) && isChecked(Site.WEST, REPEAT_INTERVAL);
+    }
+
+    private boolean isChecked(Site site, Duration minDuration) {
+        return cluster.getGroups().stream()
+                .filter(group -> group.site() == site)
+                .allMatch(group -> getNanosSinceDeadline(group) >= minDuration.toNanos());
+    }
+
+    private void updatePeriod(GroupId group) {
+        var claims = cluster.listReplicas(group).stream()
+                .filter(replica -> replica.partition().isLeader())
+                .map(replica -> new Claim(
+                        replica.node().getId(), replica.getRaftStatus().term()))
+                .toList();
+        var period = periods.get(group);
+        if (period == null || claims.isEmpty() || !claims.equals(period.claims())) {
+            periods.put(group, new StablePeriod(claims, cluster.getScheduler().getNowNanos()));
+        }
+    }
+
+    /** Returns a negative value while a node may still have a stale entry for {@code group}. */
+    private long getNanosSinceDeadline(GroupId group) {
+        var timeout = DELIVERY_DELAY.plus(history.isIntact(group.site()) ? REPEAT_INTERVAL : TIMEOUT_AFTER_DISASTER);
+        long startNanos = Math.max(
+                Objects.requireNonNull(periods.get(group)).startNanos(),
+                cluster.getNetwork().getLastFaultNanos());
+        return cluster.getScheduler().getNowNanos() - startNanos - timeout.toNanos();
+    }
+
+    private void checkDirectories(Replica leader) {
+        var group = leader.group();
+        for (var node : cluster.getNodes()) {
+            var process = node.getProcess();
+            if (process == null) {
+                continue;
+            }
+            int leaderNumber = process.getLeaders().getLeader(group.site(), group.partition());
+            if (leaderNumber != leader.node().getId().number()) {
+                throw new Violation(
+                        "routing: a node does not name the leader",
+                        "node=%s, leader=%s, namedNumber=%d".formatted(node.getId(), leader, leaderNumber),
+                        Objects.requireNonNull(periods.get(group)));
+            }
+        }
+    }
+
+    private void checkRevisions(Site site) {
+        var revisionsByNode = new TreeMap<NodeId, Long>();
+        for (var node : cluster.getNodes(site)) {
+            var process = node.getProcess();
+            if (process != null) {
+                revisionsByNode.put(node.getId(), process.getLeaders().getRevision());
+            }
+        }
+        Violation.checkThat(
+                revisionsByNode.values().stream().distinct().count() <= 1,
+                "routing: the nodes of one site have different map revisions",
+                revisionsByNode);
+    }
+}
