@@ -37,7 +37,7 @@ public final class ShardRunner implements PeerListener {
     private final PrefetchQueue prefetchQueue;
     private final LargeWriteQueue largeWrites;
     private final Consumer<Throwable> failureHandler;
-    private final Runnable flushTask = this::flushShard;
+    private final TurnScheduler turns;
     private final Runnable pauseTask = this::pauseBetweenTurns;
     private final TurnPacer pacer = new TurnPacer();
     private boolean isFlushScheduled;
@@ -52,6 +52,7 @@ public final class ShardRunner implements PeerListener {
             Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         eventLoop = (SingleThreadEventLoop) Sockets.createEventLoop("shard-" + shardIndex);
+        turns = new TurnScheduler(eventLoop, this::flushShard);
         lane = new PeerLane(1 + shardIndex, eventLoop, identity, members, this);
         shard = shardFactory.apply(lane::sendFrame);
         largeWrites = new LargeWriteQueue(new LargeWriteHost(), shardCount);
@@ -134,7 +135,7 @@ public final class ShardRunner implements PeerListener {
     private void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
-            eventLoop.execute(flushTask);
+            turns.scheduleTurn();
         }
     }
 
@@ -143,8 +144,7 @@ public final class ShardRunner implements PeerListener {
         runOrFail(shard::flush);
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
-            // Unlike a queued task, a scheduled one lets the loop poll its sockets first.
-            var _ = eventLoop.schedule(flushTask, 0, TimeUnit.NANOSECONDS);
+            turns.scheduleTurnAfterPoll();
         } else if (!isPauseScheduled) {
             isPauseScheduled = true;
             eventLoop.executeAfterEventLoopIteration(pauseTask);
@@ -154,6 +154,7 @@ public final class ShardRunner implements PeerListener {
     // Parking, unlike waiting in the selector, is not ended by each arriving packet.
     private void pauseBetweenTurns() {
         isPauseScheduled = false;
+        turns.recordPoll();
         LockSupport.parkNanos(pacer.finishTurn(System.nanoTime()));
     }
 

@@ -1,0 +1,42 @@
+package io.twinsite.server.shard;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps a shard's turns from starving its sockets and timers. An event loop polls them only when its task queue is
+ * empty, and a turn that outlasts a log sync always finds the sync's notification there, which causes another turn.
+ */
+final class TurnScheduler {
+    /** The second turn sends what a sync during the first has made durable. */
+    static final int MAX_QUEUED_TURNS_PER_POLL = 2;
+
+    private final EventLoop eventLoop;
+    private final Runnable turn;
+    private int queuedTurnCount;
+
+    TurnScheduler(EventLoop eventLoop, Runnable turn) {
+        this.eventLoop = eventLoop;
+        this.turn = turn;
+    }
+
+    /** Runs a turn after the waiting tasks, and also after a poll if one is due. */
+    void scheduleTurn() {
+        if (queuedTurnCount++ < MAX_QUEUED_TURNS_PER_POLL) {
+            eventLoop.execute(turn);
+        } else {
+            scheduleTurnAfterPoll();
+        }
+    }
+
+    void scheduleTurnAfterPoll() {
+        recordPoll();
+        // Unlike a queued task, a scheduled one lets the loop poll its sockets first.
+        var _ = eventLoop.schedule(turn, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** Notes that the loop will poll before the next turn. */
+    void recordPoll() {
+        queuedTurnCount = 0;
+    }
+}
