@@ -164,6 +164,7 @@ final class DocumentLock {
             landWrite(queue.removeHead());
             grantQueuedLockIfNext();
         }
+        queue.discardReadAhead();
         saveRecord();
         return canDrain();
     }

@@ -8,15 +8,25 @@ import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.state.HeaderField;
 import io.twinsite.store.state.Table;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One document's durable FIFO queue. Its entries are in storage; only the waiting clients' callbacks are in memory. */
 final class WriteQueue {
+    /** A range scan costs about as much as this many single reads. */
+    private static final int MIN_READ_AHEAD_COUNT = 8;
+
+    private static final int MAX_READ_AHEAD_COUNT = 32;
+    private static final int MAX_READ_AHEAD_BYTES = 32 << 10;
+
     private final LeaderState state;
     private final Key key;
     private final LockRecord lockRecord;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
+
+    /** The encoded entries from the head on. An entry never changes while it is queued. */
+    private final ArrayDeque<byte[]> readAheadValues = new ArrayDeque<>(0);
 
     private record Waiter(long position, Consumer<Response> callback) {}
 
@@ -44,9 +54,12 @@ final class WriteQueue {
     }
 
     Head removeHead() {
+        if (readAheadValues.isEmpty()) {
+            readAhead();
+        }
         long position = lockRecord.headPosition++;
         byte[] recordKey = DeferredWriteCodec.encodeKey(key, position);
-        byte[] value = state.getRecord(Table.QUEUES, recordKey);
+        byte[] value = readAheadValues.isEmpty() ? state.getRecord(Table.QUEUES, recordKey) : readAheadValues.remove();
         if (value == null) {
             throw new CorruptionException("a deferred write is missing: key=%s, position=%d".formatted(key, position));
         }
@@ -58,10 +71,34 @@ final class WriteQueue {
         return new Head(position, write, hasWaiter ? removeWaiter() : null);
     }
 
+    /** Frees the entries that {@link #removeHead} has read ahead. Call it at the end of each batch. */
+    void discardReadAhead() {
+        readAheadValues.clear();
+    }
+
     /** Answers the waiting clients at the end of the leadership. Their writes land under the next leader. */
     void close() {
         while (!waiters.isEmpty()) {
             removeWaiter().accept(Replies.AMBIGUOUS);
+        }
+    }
+
+    /** Reads the next committed entries with one scan, if there are enough of them. */
+    private void readAhead() {
+        long maxCount = Math.min(lockRecord.getQueueLength(), MAX_READ_AHEAD_COUNT);
+        byte[] expectedKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition);
+        // Positions restart with each queue, so until the head commits the table may hold an earlier queue's entries.
+        if (maxCount < MIN_READ_AHEAD_COUNT || state.isRecordPending(Table.QUEUES, expectedKey)) {
+            return;
+        }
+        byte[] endKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition + maxCount);
+        var table = state.getCommitted().getTable(Table.QUEUES);
+        for (var row : table.scanRecords(expectedKey, endKey, (int) maxCount, MAX_READ_AHEAD_BYTES)) {
+            if (!Arrays.equals(row.key(), expectedKey)) {
+                return;
+            }
+            readAheadValues.add(row.value());
+            expectedKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition + readAheadValues.size());
         }
     }
 

@@ -30,7 +30,7 @@ public final class ShardContext {
     private final ChangeRing changeRing;
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
-    private final BackgroundQueue backgroundQueue = new BackgroundQueue();
+    private final BackgroundQueue backgroundQueue;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
 
@@ -52,6 +52,7 @@ public final class ShardContext {
         this.dictionaries = dictionaries;
         this.compressor = dictionaries.createCompressor();
         this.mutationListener = mutationListener;
+        this.backgroundQueue = new BackgroundQueue(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
         this.admission = new AdmissionControl(settings, storage, counters);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
@@ -69,7 +70,7 @@ public final class ShardContext {
 
     /** Ends a turn: runs background work, then lets each changed partition propose one entry. Call it before Raft's flush. */
     public void flush() {
-        backgroundQueue.runTasks(clock.getMonotonicNanos());
+        backgroundQueue.runTasks();
         while (!flushActions.isEmpty()) {
             flushActions.remove().run();
         }

@@ -242,6 +242,44 @@ class LockTest {
     }
 
     @Test
+    void drainsNewQueueWhileEarlierQueueIsStillInCommittedState() {
+        for (int index = 1; index <= 20; index++) {
+            east.executeRequest(createPut(KEY, "first-" + index));
+        }
+        east.submitRequest(new Request.Unlock(KEY, token));
+        east.getContext().flush();
+        east.submitRequest(new Request.Lock(KEY, 1000));
+        east.advanceClocks(Duration.ofMillis(500));
+        for (int index = 1; index <= 20; index++) {
+            east.submitRequest(createPut(KEY, "second-" + index));
+        }
+
+        east.advanceClocks(Duration.ofSeconds(1));
+        east.getContext().tick();
+        east.getContext().flush();
+        east.runUntilIdle();
+
+        assertThat(east.getBody(KEY)).isEqualTo("second-20");
+    }
+
+    @Test
+    void drainsQueueWhoseTailIsNotCommitted() {
+        for (int index = 1; index <= 20; index++) {
+            east.executeRequest(createPut(KEY, "committed-" + index));
+        }
+        for (int index = 1; index <= 20; index++) {
+            east.submitRequest(createPut(KEY, "uncommitted-" + index));
+        }
+
+        east.submitRequest(new Request.Unlock(KEY, token));
+        east.getContext().flush();
+        east.runUntilIdle();
+
+        assertThat(east.getBody(KEY)).isEqualTo("uncommitted-20");
+        assertThat(east.getStatus().lastSequence()).isEqualTo(41);
+    }
+
+    @Test
     void logsEveryLoserOnceIfLeaderFailsDuringDrain() {
         for (int index = 0; index < 1000; index++) {
             east.executeRequest(createPut(KEY, "stale"));
