@@ -118,14 +118,16 @@ public final class Replicator implements AutoCloseable {
         pacer.startTurn(remoteMutationsPerSecond, nowNanos);
         dispatcher.dispatchMessages(nowNanos);
         // Under overload one turn commits more than a frame holds, and the stream must not fall behind.
-        long sentCountLimit = sender.getSentCount() + localWriteCount * SENDS_PER_LOCAL_WRITE;
+        long progressLimit = sender.getProgressCount() + localWriteCount * SENDS_PER_LOCAL_WRITE;
         localWriteCount = 0;
-        long previousSentCount;
+        long previousProgress;
         do {
-            previousSentCount = sender.getSentCount();
+            previousProgress = sender.getProgressCount();
             sendFrames(nowNanos);
-            // Frames that hold only fragments end the turn, or it would compress a whole large body.
-        } while (catchingUp && previousSentCount < sender.getSentCount() && sender.getSentCount() < sentCountLimit);
+            // The fragments of a large body are no progress, or one turn would compress all of them.
+        } while (catchingUp
+                && previousProgress < sender.getProgressCount()
+                && sender.getProgressCount() < progressLimit);
     }
 
     /** Returns whether the last {@link #flush} left work for which the host should run another turn at once. */
@@ -170,10 +172,10 @@ public final class Replicator implements AutoCloseable {
             byte[] frame = link.finishFrame(compressor, nowNanos);
             if (hasData) {
                 sender.chargeFrame(frame.length);
-                catchingUp |= sender.hasDataToSend(link, nowNanos);
             }
             transport.send(link.getRemoteNode(), frame);
         }
+        catchingUp |= (hasData || sender.isReadingRange(link)) && sender.hasDataToSend(link, nowNanos);
         return hasData;
     }
 }

@@ -6,6 +6,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.StreamControls;
+import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FlowControlTest {
     private static final long BYTES_PER_SECOND_AT_100_MBIT = 12_500_000;
+    private static final ReplicatorSettings ALWAYS_ELIDING =
+            new ReplicatorSettings(Duration.ofMillis(4), Duration.ofMillis(50), Duration.ZERO);
 
     @Test
     void usesFewLinkBytesPerWriteWhenBatchesHoldOneMutation() {
@@ -264,6 +267,56 @@ class FlowControlTest {
         assertThat(sites.west.stores)
                 .anyMatch(store -> !store.listMissingBodies(0, 1).isEmpty());
         assertThat(sites.drainAndVerify()).isLessThan(Duration.ofSeconds(20));
+    }
+
+    @Test
+    void readsRangeOverManyTurnsAndFinishesItBeforeStartingNext() {
+        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 2);
+        bufferBacklog(sites, 8000, 4000);
+        var sender = sites.east.replicators.getFirst();
+        long readCount = 0;
+
+        while (sites.east.getStatus().outbound().sentCount() == 0) {
+            sites.advanceTime(Duration.ofMillis(2));
+            long previousReadCount = readCount;
+            readCount = sites.east.stores.stream()
+                    .mapToLong(store -> store.readCount)
+                    .sum();
+            assertThat(readCount - previousReadCount).isLessThan(500);
+            assertThat(sender.hasPendingWork()).isEqualTo(readCount > 0);
+        }
+        sites.advanceTime(Duration.ofMillis(4));
+
+        assertThat(sites.east.stores).filteredOn(store -> store.readCount > 0).hasSize(1);
+        sites.drainAndVerify();
+    }
+
+    @Test
+    void outpacesLocalWritesWhileElidingInLongTurns() {
+        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        sites.advanceTime(Duration.ofSeconds(1));
+
+        for (int turn = 0; turn < 40; turn++) {
+            sites.writeRandomKeys(sites.east, 2000, 2000, 300);
+            sites.runLongTurn(Duration.ofMillis(50));
+        }
+
+        assertThat(sites.east.getStatus().outbound().sentCount()).isGreaterThan(75_000);
+    }
+
+    @Test
+    void restartsPartlyReadRangeAfterRewind() {
+        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        SlowStore source = sites.east.stores.getFirst();
+        sites.west.stores.getFirst().commitsStalled = true;
+        bufferBacklog(sites, 12_000, 100);
+        sites.waitUntil(() -> source.readCount > 5000);
+
+        sites.east.replicators.getFirst().rewindPartition(0);
+        sites.west.stores.getFirst().commitsStalled = false;
+        sites.drainAndVerify();
+
+        assertThat(sites.west.getStatus().inbound().duplicateCount()).isPositive();
     }
 
     /** Gives east a backlog that is older than its latest rate sample. */

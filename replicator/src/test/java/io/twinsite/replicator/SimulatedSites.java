@@ -53,14 +53,23 @@ final class SimulatedSites {
 
     void advanceTime(Duration duration) {
         for (long endNanos = nowNanos + duration.toNanos(); nowNanos < endNanos; ) {
-            nowNanos += TURN_NANOS;
-            for (SimulatedSite site : List.of(east, west)) {
-                if (nowNanos % TICK_NANOS == 0) {
-                    site.commitAndTick();
-                }
-                site.replicators.forEach(Replicator::flush);
-                site.outgoingPath.deliverFrames(nowNanos);
+            runTurn(TURN_NANOS);
+        }
+    }
+
+    /** Runs one turn of {@code duration}, a multiple of the tick interval, as an overloaded shard does. */
+    void runLongTurn(Duration duration) {
+        runTurn(duration.toNanos());
+    }
+
+    private void runTurn(long turnNanos) {
+        nowNanos += turnNanos;
+        for (SimulatedSite site : List.of(east, west)) {
+            if (nowNanos % TICK_NANOS == 0) {
+                site.commitAndTick();
             }
+            site.replicators.forEach(Replicator::flush);
+            site.outgoingPath.deliverFrames(nowNanos);
         }
     }
 

@@ -41,6 +41,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     Consumer<Key> afterMetadataRead = _ -> {};
     int maxMutationsPerCommit = Integer.MAX_VALUE;
     long peakUncommittedCount;
+    long readCount;
     boolean commitsStalled;
     boolean closing;
     boolean overloaded;
@@ -148,6 +149,7 @@ final class SlowStore implements ChangeSource, TargetStore {
             page.add(log.get(index));
             pageBytes += page.getLast().getSizeBytes();
         }
+        readCount += page.size();
         return page;
     }
 

@@ -19,14 +19,8 @@ final class BatchReader {
         return closeBatch(source, source.readMutations(fromSequence, QUANTUM_BYTES));
     }
 
-    /** Reads a batch as long as a range of rule 9. */
-    static List<Mutation> readRange(ChangeSource source, long fromSequence) {
-        List<Mutation> range = MutationRanges.readRange(source::readMutations, fromSequence, source.getLastSequence());
-        return closeBatch(source, range);
-    }
-
     /** Extends {@code mutations} to the successors of the bodies that the log has discarded. */
-    private static List<Mutation> closeBatch(ChangeSource source, List<Mutation> mutations) {
+    static List<Mutation> closeBatch(ChangeSource source, List<Mutation> mutations) {
         if (countOmittedBodies(mutations) == 0) {
             return mutations;
         }

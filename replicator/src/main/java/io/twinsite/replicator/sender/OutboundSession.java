@@ -15,6 +15,9 @@ final class OutboundSession {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
     private static final int MIN_SAVING_DIVISOR = 10;
 
+    /** An entry of a range is read and sent in separate steps, each of which counts as a part of its progress. */
+    private static final int STEPS_PER_RANGE_ENTRY = 2;
+
     private record SentBatch(long lastSequence, long sizeBytes) {}
 
     final Link link;
@@ -36,6 +39,10 @@ final class OutboundSession {
     private long unacknowledgedBytes;
     private @Nullable FragmentedMessage fragmentedMessage;
     private long fragmentedBytes;
+    private @Nullable RangeReader rangeReader;
+
+    /** The progress that each fragment of an elided range stands for; 0 for any other message. */
+    private int progressPerFragment;
 
     OutboundSession(int partition, ChangeSource source, SenderContext context, SendQueue queue, long nonce) {
         this.partition = partition;
@@ -99,21 +106,43 @@ final class OutboundSession {
         boolean hasBatch = getNextSequence() <= source.getLastSequence()
                 && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES
                 && context.hasCapacity();
-        return (hasBatch || fragmentedMessage != null) && canSend();
+        return (hasBatch || fragmentedMessage != null || isReadingRange()) && canSend();
+    }
+
+    /** Returns whether part of the next range has been read. A rewind or a trim makes that part useless. */
+    boolean isReadingRange() {
+        return rangeReader != null && rangeReader.getFirstSequence() == getNextSequence();
+    }
+
+    boolean isSendingRange() {
+        return progressPerFragment > 0;
     }
 
     boolean canSendBodies() {
         return !requestedBodies.isEmpty() && fragmentedMessage == null && context.hasCapacity() && canSend();
     }
 
-    /** Adds the next fragment or batch to the link's frame, and returns the number of log entries read. */
+    /** Sends the next fragment or batch, or reads a page of a range, and returns the number of log entries sent. */
     int sendData() {
         if (fragmentedMessage != null) {
             sendFragment(fragmentedMessage);
             return 0;
         }
-        List<Mutation> batch = readNextBatch();
-        var message = new Message.Batch(partition, batch);
+        if (context.drainMonitor.isEliding() && getNextSequence() > unelidedSequence) {
+            return continueRange();
+        }
+        rangeReader = null;
+        return sendNextBatch();
+    }
+
+    private int sendNextBatch() {
+        List<Mutation> batch = BatchReader.readBatch(source, getNextSequence());
+        context.progressCount += batch.size();
+        return sendBatch(new Message.Batch(partition, batch));
+    }
+
+    private int sendBatch(Message.Batch message) {
+        List<Mutation> batch = message.mutations();
         long sizeBytes = message.sizeBytes();
         sentSequence = batch.getLast().sequence();
         // A rewound batch advances no checkpoint, so no acknowledgement would return its credit.
@@ -145,19 +174,28 @@ final class OutboundSession {
         return mutations.size();
     }
 
+    private int continueRange() {
+        RangeReader reader =
+                rangeReader != null && isReadingRange() ? rangeReader : new RangeReader(source, getNextSequence());
+        context.progressCount += Math.ceilDiv(reader.readPage(), STEPS_PER_RANGE_ENTRY);
+        rangeReader = reader.isComplete() ? null : reader;
+        return rangeReader == null ? sendRange(reader.closeRange()) : 0;
+    }
+
     // A range commits as a whole, which delays the target's local writes, so one that saves little is sent in batches.
-    private List<Mutation> readNextBatch() {
-        if (context.drainMonitor.isEliding() && getNextSequence() > unelidedSequence) {
-            List<Mutation> range = BatchReader.readRange(source, getNextSequence());
-            List<Mutation> elidedRange = MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED);
-            long rangeBytes = MutationRanges.sumSizeBytes(range);
-            if (rangeBytes - MutationRanges.sumSizeBytes(elidedRange) >= rangeBytes / MIN_SAVING_DIVISOR
-                    || rangeBytes <= BatchReader.QUANTUM_BYTES) {
-                return elidedRange;
-            }
+    private int sendRange(List<Mutation> range) {
+        var elided = new Message.Batch(partition, MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED));
+        long rangeBytes = MutationRanges.sumSizeBytes(range);
+        if (rangeBytes - elided.sizeBytes() < rangeBytes / MIN_SAVING_DIVISOR
+                && rangeBytes > BatchReader.QUANTUM_BYTES) {
             unelidedSequence = range.getLast().sequence();
+            return sendNextBatch();
         }
-        return BatchReader.readBatch(source, getNextSequence());
+        if (elided.sizeBytes() > FragmentedMessage.FRAGMENT_BYTES) {
+            long fragmentCount = Math.ceilDiv(elided.sizeBytes(), FragmentedMessage.FRAGMENT_BYTES);
+            progressPerFragment = (int) (range.size() / fragmentCount / STEPS_PER_RANGE_ENTRY);
+        }
+        return sendBatch(elided);
     }
 
     private long getNextSequence() {
@@ -182,6 +220,7 @@ final class OutboundSession {
     private void sendFragment(FragmentedMessage message) {
         Message.Fragment fragment = message.takeFragment();
         link.addData(fragment);
+        context.progressCount += progressPerFragment;
         if (fragment.last()) {
             releaseFragments();
         }
@@ -190,6 +229,7 @@ final class OutboundSession {
     private void releaseFragments() {
         context.reservedBytes -= fragmentedBytes;
         fragmentedBytes = 0;
+        progressPerFragment = 0;
         fragmentedMessage = null;
     }
 }

@@ -24,6 +24,10 @@ final class SendQueue {
         return dataSessions.isEmpty() && bodySessions.isEmpty();
     }
 
+    boolean isReadingRange() {
+        return !dataSessions.isEmpty() && dataSessions.getFirst().isReadingRange();
+    }
+
     /** Enqueues {@code session} if it has something to send. */
     void scheduleSession(OutboundSession session) {
         if (!session.queuedForData && session.canSendData()) {
@@ -36,7 +40,7 @@ final class SendQueue {
         }
     }
 
-    /** Adds data to the link's next frame until its payload reaches {@code limitBytes}. */
+    /** Adds data to the link's next frame until its payload reaches {@code limitBytes}, or a range needs another page. */
     void fillFrame(int limitBytes) {
         int entryCount = 0;
         while (!isEmpty() && link.getPayloadBytes() < limitBytes && entryCount < MAX_ENTRIES_PER_FRAME) {
@@ -50,7 +54,17 @@ final class SendQueue {
                 session.queuedForData = false;
                 entryCount += session.canSendData() ? session.sendData() : 0;
             }
+            // Interleaved ranges would all be in memory at both sites, and would complete in one burst.
+            if ((session.isReadingRange() || session.isSendingRange())
+                    && !session.queuedForData
+                    && session.canSendData()) {
+                session.queuedForData = true;
+                dataSessions.addFirst(session);
+            }
             scheduleSession(session);
+            if (isReadingRange()) {
+                return;
+            }
         }
     }
 }

@@ -145,8 +145,14 @@ public final class Sender {
         limiter.consumeBytes(frameBytes);
     }
 
-    public long getSentCount() {
-        return context.sentCount;
+    /** Returns whether the last {@link #fillFrame} for {@code link} stopped within the reading of a range. */
+    public boolean isReadingRange(Link link) {
+        return getQueue(link).isReadingRange();
+    }
+
+    /** Returns the work that the streams have done, in log entries. */
+    public long getProgressCount() {
+        return context.progressCount;
     }
 
     public ReplicatorStatus.Outbound getStatus() {

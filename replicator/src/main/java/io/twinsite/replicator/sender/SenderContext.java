@@ -10,6 +10,10 @@ final class SenderContext {
     final Site localSite;
     final DrainMonitor drainMonitor;
     long reservedBytes;
+
+    /** Measures the streams' work in log entries. Unlike {@link #sentCount}, it also advances within a range. */
+    long progressCount;
+
     long sentCount;
     long elidedCount;
 

@@ -79,19 +79,21 @@ final class WriteBuffer implements KeyValueReader {
         private final Cursor baseCursor;
         private @Nullable TableRecord nextChange;
         private @Nullable TableRecord nextBaseRecord;
+        // A base record may be large, so it is read only when the next result depends on it.
+        private boolean isBaseRecordRead;
 
         MergingCursor(Iterator<Map.Entry<byte[], byte[]>> changes, Cursor baseCursor) {
             this.changes = changes;
             this.baseCursor = baseCursor;
             takeChange();
-            takeBaseRecord();
         }
 
         @Override
         public @Nullable TableRecord readNext() {
             while (nextChange != null) {
                 TableRecord change = nextChange;
-                int order = nextBaseRecord == null ? -1 : Arrays.compareUnsigned(change.key(), nextBaseRecord.key());
+                TableRecord baseRecord = peekBaseRecord();
+                int order = baseRecord == null ? -1 : Arrays.compareUnsigned(change.key(), baseRecord.key());
                 if (order > 0) {
                     break;
                 }
@@ -117,9 +119,17 @@ final class WriteBuffer implements KeyValueReader {
         }
 
         private @Nullable TableRecord takeBaseRecord() {
-            TableRecord record = nextBaseRecord;
-            nextBaseRecord = baseCursor.readNext();
+            TableRecord record = peekBaseRecord();
+            isBaseRecordRead = record == null;
             return record;
+        }
+
+        private @Nullable TableRecord peekBaseRecord() {
+            if (!isBaseRecordRead) {
+                nextBaseRecord = baseCursor.readNext();
+                isBaseRecordRead = true;
+            }
+            return nextBaseRecord;
         }
     }
 }

@@ -172,7 +172,9 @@ public class RocksStore implements KeyValueStore {
 
         @Override
         public Cursor openCursor(byte[] fromKey, byte[] toKey) {
-            return new IteratorCursor(new ReadOptions(readOptions), fromKey, toKey);
+            // Backlogs and queues are scanned once. Filling the cache would cost the shard page faults and gain
+            // nothing.
+            return new IteratorCursor(new ReadOptions(readOptions).setFillCache(false), fromKey, toKey);
         }
 
         @Override

@@ -18,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks the elided writes whose bodies the source must keep: those that lost, and those that await their verdict. */
 public final class MissingBodies {
+    private static final long NOT_SCANNED = -1;
+
     private final LeaderState state;
     private final AppliedState committed;
     private final ConflictWriter conflicts;
     /** No committed row is at or below this sequence. Scans start here, past the engine's deleted rows. */
     private long releasedSequence;
+
+    /** The applied index at which {@link #releasedSequence} was computed. */
+    private long scannedIndex = NOT_SCANNED;
 
     private record Row(Key key, Version version, boolean lost) {
         static Row decode(byte[] value) {
@@ -88,6 +93,11 @@ public final class MissingBodies {
 
     /** Returns the highest sequence, at most the committed checkpoint, up to which no body is needed. */
     public long getReleasedSequence() {
+        long appliedIndex = committed.getStorage().getAppliedIndex();
+        if (appliedIndex == scannedIndex) {
+            return releasedSequence;
+        }
+        scannedIndex = appliedIndex;
         long checkpoint = committed.getHeader().getValue(HeaderField.CHECKPOINT);
         List<TableRecord> rows = scanRows(releasedSequence, 1);
         releasedSequence = rows.isEmpty() ? checkpoint : Math.min(checkpoint, decodeSequence(rows.getFirst()) - 1);
@@ -109,6 +119,7 @@ public final class MissingBodies {
     /** Restarts scans from the first row. A handshake may have lowered the checkpoint. */
     public void resetScanPosition() {
         releasedSequence = 0;
+        scannedIndex = NOT_SCANNED;
     }
 
     private List<TableRecord> scanRows(long afterSequence, int maxCount) {
