@@ -2,9 +2,11 @@ package io.twinsite.simulation.check;
 
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
+import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ final class Routing implements Invariant {
     private final CommitHistory history;
     private final Map<GroupId, StablePeriod> periods = new HashMap<>();
     private boolean isEnabled;
+    private long lastFaultNanos;
 
     private record Claim(NodeId node, long term) {}
 
@@ -50,6 +53,7 @@ final class Routing implements Invariant {
         if (!isEnabled) {
             return;
         }
+        lastFaultNanos = findLastFaultNanos();
         for (var group : cluster.getGroups()) {
             updatePeriod(group);
             if (getNanosSinceDeadline(group) >= 0) {
@@ -74,6 +78,14 @@ final class Routing implements Invariant {
                 .allMatch(group -> getNanosSinceDeadline(group) >= minDuration.toNanos());
     }
 
+    /** A disk fault can halt a node long after it was injected, and the next process starts with an empty directory. */
+    private long findLastFaultNanos() {
+        return cluster.getNodes().stream()
+                .map(SimulatedNode::getProcess)
+                .mapToLong(process -> process == null ? cluster.getScheduler().getNowNanos() : process.getStartNanos())
+                .reduce(cluster.getNetwork().getLastFaultNanos(), Math::max);
+    }
+
     private void updatePeriod(GroupId group) {
         var claims = cluster.listReplicas(group).stream()
                 .filter(replica -> replica.partition().isLeader())
@@ -89,20 +101,14 @@ final class Routing implements Invariant {
     /** Returns a negative value while a node may still have a stale entry for {@code group}. */
     private long getNanosSinceDeadline(GroupId group) {
         var timeout = DELIVERY_DELAY.plus(history.isIntact(group.site()) ? REPEAT_INTERVAL : TIMEOUT_AFTER_DISASTER);
-        long startNanos = Math.max(
-                Objects.requireNonNull(periods.get(group)).startNanos(),
-                cluster.getNetwork().getLastFaultNanos());
+        long startNanos = Math.max(Objects.requireNonNull(periods.get(group)).startNanos(), lastFaultNanos);
         return cluster.getScheduler().getNowNanos() - startNanos - timeout.toNanos();
     }
 
     private void checkDirectories(Replica leader) {
         var group = leader.group();
         for (var node : cluster.getNodes()) {
-            var process = node.getProcess();
-            if (process == null) {
-                continue;
-            }
-            int leaderNumber = process.getLeaders().getLeader(group.site(), group.partition());
+            int leaderNumber = getDirectory(node).getLeader(group.site(), group.partition());
             if (leaderNumber != leader.node().getId().number()) {
                 throw new Violation(
                         "routing: a node does not name the leader",
@@ -114,15 +120,16 @@ final class Routing implements Invariant {
 
     private void checkRevisions(Site site) {
         var revisionsByNode = new TreeMap<NodeId, Long>();
-        for (var node : cluster.getNodes(site)) {
-            var process = node.getProcess();
-            if (process != null) {
-                revisionsByNode.put(node.getId(), process.getLeaders().getRevision());
-            }
-        }
+        cluster.getNodes(site)
+                .forEach(node ->
+                        revisionsByNode.put(node.getId(), getDirectory(node).getRevision()));
         Violation.checkThat(
                 revisionsByNode.values().stream().distinct().count() <= 1,
                 "routing: the nodes of one site have different map revisions",
                 revisionsByNode);
+    }
+
+    private static LeaderDirectory getDirectory(SimulatedNode node) {
+        return Objects.requireNonNull(node.getProcess()).getLeaders();
     }
 }

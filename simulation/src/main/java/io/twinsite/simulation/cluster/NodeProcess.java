@@ -32,6 +32,7 @@ public final class NodeProcess {
     private final List<Shard> shards = new ArrayList<>();
     private final List<Runnable> pausedSteps = new ArrayList<>();
     private final boolean[] isFlushScheduled;
+    private final long startNanos;
     private boolean isSyncing;
     private boolean isSyncSlow;
     private boolean isPaused;
@@ -41,6 +42,7 @@ public final class NodeProcess {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.node = node;
+        this.startNanos = scheduler.getNowNanos();
         var settings = cluster.getSettings();
         wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.wal());
         dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
@@ -52,11 +54,15 @@ public final class NodeProcess {
                 settings.wallClockResolution().toNanos(),
                 node.bootIfStopped(
                         scheduler.getRandom().nextLong(Duration.ofDays(1).toNanos())),
-                scheduler.getNowNanos());
+                startNanos);
         while (shards.size() < settings.shardCount()) {
             shards.add(openShard(shards.size(), clock));
         }
         shards.forEach(this::scheduleTick);
+    }
+
+    public long getStartNanos() {
+        return startNanos;
     }
 
     public boolean isClosed() {
