@@ -73,3 +73,20 @@ machine fails any clear whose state record is not yet durable.
 
 Wrong guess: that the clear which a boot resumes could be deferred too. The log then already holds durable entries of the
 new epoch, and a test applied them to the old state. That clear runs at once, since its record is durable already.
+
+## A promotion that no quorum could elect
+
+Seed 4213223, which also fails at 47866be, blocked a group after one empty disk. A leader appended a learner's promotion
+and was cut off. The next leader's first entries reached only the learner, and then its disk was emptied. The old leader
+had the best log among the voters, but its four voters required the learner's vote. The learner refused it, having a later
+term, and could not campaign. Nothing committed was lost.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A learner votes without comparing logs | Unsafe: a leader may count it as a voter before it has its promotion |
+| Count the votes under the committed membership | Unsafe: the promotion and a removal may have committed elsewhere, with a disjoint quorum |
+| Let the learner campaign | A leader outside its own membership would be a new case in every quorum rule |
+| **Discard the promotion when the learner's report shows a later term without it** | Chosen. A delayed append of that term would do the same, and reports already carry the evidence |
+
+The rule rarely applies, so a variant that discards any superseded membership entry was run too. It truncated 48 times
+in 6,000 seeds of the Raft simulator and 9 times in 12,000 two-site seeds, and none failed.

@@ -283,6 +283,32 @@ final class RaftGroup implements ReplicatedLog {
         if (mayDeclareRemoval && isExcluded && !isMember()) {
             forgetLeader(0);
             discardData();
+        } else if (follower.getLeaderId() == 0) {
+            discardSupersededPromotion(sender.nodeId, report);
+        }
+    }
+
+    /**
+     * A learner with entries of a later term cannot campaign, and refuses the vote that a log with its promotion may need.
+     * Its log holds everything committed before that term, so a promotion that it lacks can be discarded, as that term's
+     * leader would have done.
+     */
+    private void discardSupersededPromotion(int senderId, Report report) {
+        MembershipHistory reported = report.memberships();
+        if (report.last().term() <= replica.log.getLastPosition().term()
+                || reported.getLatest().isVoter(senderId)) {
+            return;
+        }
+        for (MembershipRecord record : replica.getMemberships().pending()) {
+            boolean isSuperseded =
+                    record.position().isAfter(reported.committed().position())
+                            && !reported.pending().contains(record);
+            if (isSuperseded
+                    && record.membership().isVoter(senderId)
+                    && replica.tryTruncateLog(record.position().index())) {
+                election.abandonCampaign(); // Its votes were granted to the longer log.
+                return;
+            }
         }
     }
 

@@ -217,6 +217,26 @@ final class Replica {
         setMemberships(memberships.retainPending(this::isInLog));
     }
 
+    /** Discards the uncommitted entries from {@code index} on. Returns false if it cannot now, and may be repeated. */
+    boolean tryTruncateLog(long index) {
+        long lastIndex = index - 1;
+        if (lastIndex < Math.max(commitIndex, appliedIndex)) {
+            return false;
+        }
+        if (lastIndex == log.getBaseIndex()) {
+            resetLog(log.getPosition(lastIndex));
+            return true;
+        }
+        LogEntry lastEntry = log.tryReadEntry(lastIndex);
+        if (lastEntry == null) {
+            return false;
+        }
+        // The log store truncates only by overwriting.
+        log.appendEntry(lastIndex, lastEntry);
+        setMemberships(memberships.retainPending(this::isInLog));
+        return true;
+    }
+
     private void completeInterruptedWrites(PersistentState state) {
         if (state.isClearPending()) {
             // This must not wait for a sync, because the log may already hold applicable entries.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.raft.GroupStatus.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipChangeTest {
     private static final int GROUP = 0;
@@ -114,6 +116,43 @@ class MembershipChangeTest {
         removed.startProcess();
 
         assertThat(cluster.getValues(3, GROUP)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electsLeaderIfOnlyLearnerOutlivesTermThatSupersededItsPromotion(boolean isLogCompacted) {
+        var target = Membership.ofVoters(List.of(1, 2, 4), 1);
+        cluster.advanceMembership(GROUP, target);
+        long value = cluster.commitValues(GROUP, 10);
+        cluster.waitUntilConverged();
+        if (isLogCompacted) {
+            cluster.getNode(1).compactLogs(true);
+        }
+        cluster.network.isolateNode(1);
+        cluster.advanceMembership(GROUP, target);
+        assertThat(cluster.getStatus(1, GROUP).membership().voters()).containsExactly(1, 2, 3, 4);
+
+        restartWithEmptyDisk(electLeaderThatReachesOnlyLearner());
+        cluster.network.clearFaults();
+        moveGroup(target.voters());
+
+        assertThat(cluster.getValues(4, GROUP)).contains(value);
+    }
+
+    /** Returns node 2 or 3, once the first entry of its term is on node 4 and on no other voter. */
+    private SimulatedNode electLeaderThatReachesOnlyLearner() {
+        cluster.network.dropFilter = message -> message instanceof Message.Append;
+        cluster.waitUntil(() -> isLeader(2) || isLeader(3));
+        int leaderId = isLeader(2) ? 2 : 3;
+        cluster.network.cutLink(leaderId, isLeader(2) ? 3 : 2);
+        cluster.network.dropFilter = null;
+        long term = cluster.getStatus(leaderId, GROUP).term();
+        cluster.waitUntil(() -> cluster.getStatus(4, GROUP).lastTerm() == term);
+        return cluster.getNode(leaderId);
+    }
+
+    private boolean isLeader(int nodeId) {
+        return cluster.getStatus(nodeId, GROUP).role() == Role.LEADER;
     }
 
     private void moveGroup(List<Integer> voters) {
