@@ -102,3 +102,4 @@ snapshot. With that time counted, 5,000 seeds from 776000 also passed at eccb9c4
 | 9767daf | 3000000-3099999 | 0 |
 | 4d361b1 | 4000000-4014999 | 0 |
 | 3842e04 | 4200000-4219999 | 5: in four, `Routing` checked a node that had just restarted; one was [a promotion that blocked a group](empty-disks.md#a-promotion-that-no-quorum-could-elect) |
+| 65af259 | 4400000-4419999 | 0 |
