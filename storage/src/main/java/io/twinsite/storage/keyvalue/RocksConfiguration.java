@@ -26,6 +26,7 @@ public final class RocksConfiguration implements AutoCloseable {
     private static final long WRITEBACK_BYTES = 1L << 20;
     private static final long MEMTABLE_BYTES = 32L << 20;
     private static final long MIN_BLOB_BYTES = 128L << 10;
+    private static final long MIN_MUTATION_BLOB_BYTES = 2L << 10;
     private static final long MAX_LOG_BYTES = 128L << 20;
 
     static {
@@ -54,7 +55,11 @@ public final class RocksConfiguration implements AutoCloseable {
     public RocksConfiguration(long blockCacheBytes) {
         blockCache = new LRUCache(blockCacheBytes);
         separateLargeValues(addFamily("default").setCompressionType(CompressionType.LZ4_COMPRESSION));
-        separateLargeValues(addTieredFamily("mutations", KeySpace.MUTATIONS));
+        // A backlog is deleted in the order of its writing, so its blob files become garbage as a whole. Compactions
+        // move only its keys, and leave the disk to the write-ahead log. SpaceReclaimer handles the exceptions.
+        separateLargeValues(addTieredFamily("mutations", KeySpace.MUTATIONS))
+                .setMinBlobSize(MIN_MUTATION_BLOB_BYTES)
+                .setEnableBlobGarbageCollection(false);
     }
 
     /** Like {@link #addFamily}, with the compaction style that rewrites large values least often. */
@@ -104,8 +109,8 @@ public final class RocksConfiguration implements AutoCloseable {
     }
 
     // A seek reads one whole block of each table file, even if its key is absent, so no block may hold megabytes.
-    private static void separateLargeValues(ColumnFamilyOptions options) {
-        options.setEnableBlobFiles(true)
+    private static ColumnFamilyOptions separateLargeValues(ColumnFamilyOptions options) {
+        return options.setEnableBlobFiles(true)
                 .setMinBlobSize(MIN_BLOB_BYTES)
                 .setBlobCompressionType(options.compressionType())
                 .setEnableBlobGarbageCollection(true)

@@ -27,7 +27,7 @@ public class RocksStore implements KeyValueStore {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksDB database;
     private final Reader latestReader;
-    private final RangeReclaimer rangeReclaimer;
+    private final SpaceReclaimer spaceReclaimer;
     private final CommitMarker commitMarker;
 
     @FunctionalInterface
@@ -47,7 +47,7 @@ public class RocksStore implements KeyValueStore {
             throw translateException(exception);
         }
         latestReader = new Reader(null);
-        rangeReclaimer = new RangeReclaimer(database);
+        spaceReclaimer = new SpaceReclaimer(database);
         commitMarker = new CommitMarker(directory);
         try {
             commitMarker.verifySequenceNumber(database.getLatestSequenceNumber());
@@ -103,7 +103,7 @@ public class RocksStore implements KeyValueStore {
 
     @Override
     public final void close() {
-        rangeReclaimer.close();
+        spaceReclaimer.close();
         latestReader.close();
         database.close();
         configuration.close();
@@ -138,17 +138,26 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void putValue(byte[] key, byte[] value) {
             runOperation(() -> batch.put(getFamily(key), key, value));
+            scheduleBlobReclamation(key);
         }
 
         @Override
         public void deleteValue(byte[] key) {
             runOperation(() -> batch.delete(getFamily(key), key));
+            scheduleBlobReclamation(key);
         }
 
         @Override
         public void deleteRange(byte[] fromKey, byte[] toKey) {
             runOperation(() -> batch.deleteRange(getFamily(fromKey), fromKey, toKey));
-            rangeReclaimer.scheduleCompaction(getFamily(fromKey));
+            spaceReclaimer.scheduleCompaction(getFamily(fromKey));
+        }
+
+        // Any change to a backlog may leave garbage in a blob file, which RocksDB's own compactions do not rewrite.
+        private void scheduleBlobReclamation(byte[] key) {
+            if (KeySpace.getSpaceId(key) == KeySpace.MUTATIONS) {
+                spaceReclaimer.scheduleCompaction(getFamily(key));
+            }
         }
     }
 

@@ -7,21 +7,25 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts a column family some time after a range deletion. RocksDB compacts only in response to new data, so it would
- * keep a drained backlog on disk indefinitely.
+ * Compacts a column family some time after a deletion. RocksDB compacts only in response to new data, so it would keep a
+ * drained backlog on disk indefinitely.
  */
-final class RangeReclaimer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RangeReclaimer.class);
+final class SpaceReclaimer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
     private static final long MIN_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
 
     /** Keeps compaction of a large family to a small share of the time. */
     private static final int DELAY_PER_COMPACTION_TIME = 20;
+
+    /** Blob files are rewritten once they hold half a byte of garbage for each live byte. */
+    private static final int BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE = 3;
 
     private final RocksDB database;
     private final CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false);
@@ -30,7 +34,7 @@ final class RangeReclaimer implements AutoCloseable {
             1, Thread.ofPlatform().name("engine-reclaim").daemon().factory());
     private volatile long delayNanos = MIN_DELAY_NANOS;
 
-    RangeReclaimer(RocksDB database) {
+    SpaceReclaimer(RocksDB database) {
         this.database = database;
         scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
@@ -48,11 +52,12 @@ final class RangeReclaimer implements AutoCloseable {
         options.close();
     }
 
-    private void compactFamily(ColumnFamilyHandle family) {
+    void compactFamily(ColumnFamilyHandle family) {
         scheduledFamilies.remove(family);
         long startNanos = System.nanoTime();
         try {
             database.compactRange(family, null, null, options);
+            rewriteBlobFilesIfSparse(family);
         } catch (RocksDBException exception) {
             // RocksDB fails the next commit if the cause affects stored data.
             if (!options.canceled()) {
@@ -60,5 +65,28 @@ final class RangeReclaimer implements AutoCloseable {
             }
         }
         delayNanos = Math.max(MIN_DELAY_NANOS, (System.nanoTime() - startNanos) * DELAY_PER_COMPACTION_TIME);
+    }
+
+    private void rewriteBlobFilesIfSparse(ColumnFamilyHandle family) throws RocksDBException {
+        long garbageBytes = database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size");
+        long blobBytes = database.getLongProperty(family, "rocksdb.live-blob-file-size");
+        if (garbageBytes * BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE <= blobBytes) {
+            return;
+        }
+        boolean wasEnabled = database.getOptions(family).enableBlobGarbageCollection();
+        setBlobGarbageCollection(family, true);
+        try {
+            database.compactRange(family, null, null, options);
+        } finally {
+            setBlobGarbageCollection(family, wasEnabled);
+        }
+    }
+
+    private void setBlobGarbageCollection(ColumnFamilyHandle family, boolean isEnabled) throws RocksDBException {
+        database.setOptions(
+                family,
+                MutableColumnFamilyOptions.builder()
+                        .setEnableBlobGarbageCollection(isEnabled)
+                        .build());
     }
 }
