@@ -319,6 +319,27 @@ class FlowControlTest {
         assertThat(sites.west.getStatus().inbound().duplicateCount()).isPositive();
     }
 
+    @Test
+    void readsFewScatteredLosersPerTurn() {
+        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        SlowStore source = sites.east.stores.getFirst();
+        SlowStore target = sites.west.stores.getFirst();
+        sites.west.clockOffsetNanos = Duration.ofSeconds(10).toNanos();
+        target.controls = new StreamControls(true, StreamControls.UNLIMITED);
+        sites.writeRandomKeys(sites.west, 100, 5, 10);
+        bufferBacklog(sites, 8000, 200);
+
+        do {
+            long initialCallCount = source.readCallCount;
+            sites.advanceTime(Duration.ofMillis(2));
+            assertThat(source.readCallCount - initialCallCount).isLessThanOrEqualTo(16);
+        } while (source.getTrimmedSequence() < 8000);
+
+        assertThat(target.losers).hasSizeGreaterThan(150);
+        target.controls = StreamControls.DEFAULTS;
+        sites.drainAndVerify();
+    }
+
     /** Gives east a backlog that is older than its latest rate sample. */
     private static void bufferBacklog(SimulatedSites sites, int writeCount, int keyCount) {
         sites.east.stores.forEach(store -> store.controls = new StreamControls(true, StreamControls.UNLIMITED));

@@ -42,6 +42,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     int maxMutationsPerCommit = Integer.MAX_VALUE;
     long peakUncommittedCount;
     long readCount;
+    long readCallCount;
     boolean commitsStalled;
     boolean closing;
     boolean overloaded;
@@ -150,6 +151,7 @@ final class SlowStore implements ChangeSource, TargetStore {
             pageBytes += page.getLast().getSizeBytes();
         }
         readCount += page.size();
+        readCallCount++;
         return page;
     }
 

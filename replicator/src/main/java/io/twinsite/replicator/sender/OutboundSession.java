@@ -15,6 +15,9 @@ final class OutboundSession {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
     private static final int MIN_SAVING_DIVISOR = 10;
 
+    /** Costs little more to read than one entry, and serves losers whose sequences are close. */
+    private static final int BODY_PAGE_BYTES = 4 << 10;
+
     /** An entry of a range is read and sent in separate steps, each of which counts as a part of its progress. */
     private static final int STEPS_PER_RANGE_ENTRY = 2;
 
@@ -158,20 +161,36 @@ final class OutboundSession {
         return batch.size();
     }
 
-    /** Answers the start of the pending body request, and returns the number of log entries read. */
-    int sendBodies() {
+    /** Answers the start of the pending body request with up to {@code maxReadCount} log reads, and returns their number. */
+    int sendBodies(int maxReadCount) {
         var mutations = new ArrayList<Mutation>();
+        List<Mutation> page = List.of();
+        int readCount = 0;
         long sizeBytes = 0;
         long sequence = 0;
         while (!requestedBodies.isEmpty() && sizeBytes < BatchReader.QUANTUM_BYTES) {
-            sequence = requestedBodies.removeFirst();
-            if (sequence > source.getTrimmedSequence() && sequence <= source.getLastSequence()) {
-                mutations.add(source.readMutations(sequence, 1).getFirst());
+            long nextSequence = requestedBodies.getFirst();
+            if (nextSequence > source.getTrimmedSequence() && nextSequence <= source.getLastSequence()) {
+                if (!containsSequence(page, nextSequence)) {
+                    if (readCount == maxReadCount) {
+                        break;
+                    }
+                    page = source.readMutations(nextSequence, BODY_PAGE_BYTES);
+                    readCount++;
+                }
+                mutations.add(page.get((int) (nextSequence - page.getFirst().sequence())));
                 sizeBytes += mutations.getLast().getSizeBytes();
             }
+            sequence = requestedBodies.removeFirst();
         }
         sendMessage(new Message.Bodies(partition, sequence, mutations), sizeBytes);
-        return mutations.size();
+        return readCount;
+    }
+
+    private static boolean containsSequence(List<Mutation> page, long sequence) {
+        return !page.isEmpty()
+                && sequence >= page.getFirst().sequence()
+                && sequence <= page.getLast().sequence();
     }
 
     private int continueRange() {

@@ -8,6 +8,9 @@ final class SendQueue {
     /** Bounds the time that one frame takes on the shard's thread when elision makes many entries fit in it. */
     private static final int MAX_ENTRIES_PER_FRAME = 2048;
 
+    /** Losers are scattered over the log, so each body may cost a read from the disk. */
+    private static final int MAX_BODY_READS_PER_FRAME = 16;
+
     private final Link link;
     private final ArrayDeque<OutboundSession> dataSessions = new ArrayDeque<>();
     private final ArrayDeque<OutboundSession> bodySessions = new ArrayDeque<>();
@@ -43,12 +46,16 @@ final class SendQueue {
     /** Adds data to the link's next frame until its payload reaches {@code limitBytes}, or a range needs another page. */
     void fillFrame(int limitBytes) {
         int entryCount = 0;
-        while (!isEmpty() && link.getPayloadBytes() < limitBytes && entryCount < MAX_ENTRIES_PER_FRAME) {
+        int remainingReadCount = MAX_BODY_READS_PER_FRAME;
+        while (!isEmpty()
+                && link.getPayloadBytes() < limitBytes
+                && entryCount < MAX_ENTRIES_PER_FRAME
+                && remainingReadCount > 0) {
             OutboundSession session;
             if (dataSessions.isEmpty()) {
                 session = bodySessions.removeFirst();
                 session.queuedForBodies = false;
-                entryCount += session.canSendBodies() ? session.sendBodies() : 0;
+                remainingReadCount -= session.canSendBodies() ? session.sendBodies(remainingReadCount) : 0;
             } else {
                 session = dataSessions.removeFirst();
                 session.queuedForData = false;
