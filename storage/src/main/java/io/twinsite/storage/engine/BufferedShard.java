@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BufferedShard implements ShardStorage {
     private static final int PRESSURE_FLUSH_MULTIPLE = 3;
-    private static final int MAX_FREEZE_TICK_COUNT = 8;
+    private static final int FREEZE_TICK_COUNT = 32;
+    private static final int URGENT_FREEZE_TICK_COUNT = 8;
+
+    /** A flush becomes urgent when the next one is this fraction full. */
+    private static final int URGENT_FLUSH_DIVISOR = 2;
 
     private final int shardIndex;
     private final EngineOptions options;
@@ -39,6 +43,7 @@ public final class BufferedShard implements ShardStorage {
         final List<Integer> changedPartitions = new ArrayList<>();
         final List<Runnable> callbacks = new ArrayList<>();
         int frozenPartitionCount;
+        volatile boolean isUrgent;
 
         /** Null until every partition is frozen. */
         @Nullable
@@ -84,6 +89,11 @@ public final class BufferedShard implements ShardStorage {
         }
         if (runningFlush == null && isFlushDue(monotonicNanos)) {
             runningFlush = startFlush();
+        }
+        if (runningFlush != null) {
+            runningFlush.isUrgent = !runningFlush.callbacks.isEmpty()
+                    || !nextFlushCallbacks.isEmpty()
+                    || unflushedBytes.getByteCount() >= options.flushBytes() / URGENT_FLUSH_DIVISOR;
         }
         if (runningFlush != null && runningFlush.commit == null) {
             freezeNextPartitions(runningFlush);
@@ -133,7 +143,8 @@ public final class BufferedShard implements ShardStorage {
     }
 
     private void freezeNextPartitions(Flush flush) {
-        int partitionsPerTick = Math.ceilDiv(partitions.size(), MAX_FREEZE_TICK_COUNT);
+        int partitionsPerTick =
+                Math.ceilDiv(partitions.size(), flush.isUrgent ? URGENT_FREEZE_TICK_COUNT : FREEZE_TICK_COUNT);
         int endIndex = Math.min(partitions.size(), flush.frozenPartitionCount + partitionsPerTick);
         for (int index = flush.frozenPartitionCount; index < endIndex; index++) {
             if (partitions.get(index).freezeChanges(flush.changes)) {
@@ -142,7 +153,7 @@ public final class BufferedShard implements ShardStorage {
         }
         flush.frozenPartitionCount = endIndex;
         if (endIndex == partitions.size()) {
-            backend.freezeChanges(flush.changes);
+            backend.freezeChanges(flush.changes, () -> flush.isUrgent);
             flush.commit = CompletableFuture.runAsync(() -> commitChanges(flush.changes), flushExecutor);
         }
     }

@@ -4,6 +4,7 @@ import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Stores the documents of one shard. This is the part in which engines differ. */
 @FunctionalInterface
@@ -18,8 +19,12 @@ public interface DocumentBackend {
     /** Called before the first partition is frozen into {@code flush}. Writes continue between the partitions. */
     default void beginFlush(List<FrozenChanges> flush) {}
 
-    /** Adds the work that spans partitions to {@code flush}, after the last partition is frozen. */
-    default void freezeChanges(List<FrozenChanges> flush) {}
+    /**
+     * Adds the work that spans partitions to {@code flush}, after the last partition is frozen.
+     *
+     * @param isUrgent tells the flush thread whether anything waits for this flush, or soon will
+     */
+    default void freezeChanges(List<FrozenChanges> flush, BooleanSupplier isUrgent) {}
 
     /** The documents of one partition. */
     interface Documents extends DocumentTable, BufferedComponent {

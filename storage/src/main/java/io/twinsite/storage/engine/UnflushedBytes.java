@@ -8,6 +8,12 @@ public final class UnflushedBytes {
         byteCount += delta;
     }
 
+    public void runUncounted(Runnable action) {
+        long previousByteCount = byteCount;
+        action.run();
+        byteCount = previousByteCount;
+    }
+
     long getByteCount() {
         return byteCount;
     }

@@ -4,9 +4,11 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.BufferedComponent;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
+import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.SegmentTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -66,6 +68,22 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         if (previous != null) {
             previous.forEachLocation(segments::releaseRecord);
         }
+    }
+
+    /** Returns the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */
+    public List<RecordMove> listLiveRecords(BitSet segmentIds, Runnable betweenSlices) {
+        var moves = new ArrayList<RecordMove>();
+        for (int sliceIndex = 0; sliceIndex < IndexSlice.COUNT; sliceIndex++) {
+            synchronized (this) {
+                slices[sliceIndex].forEachEntry(entry -> entry.forEachLocation(location -> {
+                    if (segmentIds.get(Location.getSegmentId(location))) {
+                        moves.add(new RecordMove(entry.position(), location, Location.NONE));
+                    }
+                }));
+            }
+            betweenSlices.run();
+        }
+        return moves;
     }
 
     /** Removes the moves of records that no entry refers to. */

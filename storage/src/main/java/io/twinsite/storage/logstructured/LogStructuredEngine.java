@@ -102,8 +102,12 @@ public final class LogStructuredEngine implements StorageEngine {
                 epochs,
                 new GarbageCollector(segments, compactor, sorter, epochs, segmentBytes));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
-            var backend =
-                    new SegmentBackend(shardIndex, shared, addResource(new SegmentAppender(segments, segmentBytes)));
+            int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
+            var backend = new SegmentBackend(
+                    shardIndex,
+                    shared,
+                    addResource(new SegmentAppender(segments, segmentBytes)),
+                    addResource(new CacheSlots(slotCount)));
             shards.add(new BufferedShard(
                     shardIndex, options, store, backend, createExecutor("engine-flush-" + shardIndex)));
         }

@@ -19,6 +19,7 @@ import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.SegmentAppender;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one shard's document operations into record appends and index changes. */
@@ -28,9 +29,11 @@ final class SegmentBackend implements DocumentBackend {
     private final SegmentAppender appender;
     private final DocumentReader reader;
     private final IndexUpdateQueue updateQueue;
+    private final CacheSlots cacheSlots;
     private final RecordCodec codec = new RecordCodec();
 
-    SegmentBackend(int shardIndex, SharedComponents shared, SegmentAppender appender) {
+    SegmentBackend(int shardIndex, SharedComponents shared, SegmentAppender appender, CacheSlots cacheSlots) {
+        this.cacheSlots = cacheSlots;
         this.shardIndex = shardIndex;
         this.shared = shared;
         this.appender = appender;
@@ -40,7 +43,8 @@ final class SegmentBackend implements DocumentBackend {
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
-        return new SegmentDocuments(partition, unflushedBytes);
+        var documents = new SegmentDocuments(partition, unflushedBytes);
+        return new CachedDocuments(documents, cacheSlots, unflushedBytes);
     }
 
     @Override
@@ -56,11 +60,11 @@ final class SegmentBackend implements DocumentBackend {
     }
 
     @Override
-    public void freezeChanges(List<FrozenChanges> flush) {
+    public void freezeChanges(List<FrozenChanges> flush, BooleanSupplier isUrgent) {
         // Invariant: the live bytes of a sealed segment never grow. Otherwise the garbage collector could find it empty
         // too early, and later delete it without waiting for a flush.
         updateQueue.applyQueuedEntries();
-        appender.freezeChanges(flush);
+        appender.freezeChanges(flush, isUrgent);
     }
 
     private final class SegmentDocuments implements Documents {

@@ -11,6 +11,7 @@ import io.twinsite.storage.segment.SegmentTable;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
@@ -23,6 +24,9 @@ final class SegmentCompactor implements AutoCloseable {
 
     /** Bounds the time for which the compactor holds a partition's index. */
     private static final int MAX_MOVES_PER_BATCH = 128;
+
+    /** About this many index entries can be scanned in the time that reading a record and looking it up takes. */
+    private static final int INDEX_ENTRIES_PER_RECORD_READ = 32;
 
     private final SegmentTable segments;
     private final List<PartitionIndex> indexes;
@@ -46,8 +50,12 @@ final class SegmentCompactor implements AutoCloseable {
         dutyCycle = new DutyCycle(workFraction);
         Segment output = segments.createSegment(outputBuffer);
         List<List<RecordMove>> moves = createListPerPartition();
-        sources.forEach(source -> copyLiveRecords(source, output, moves));
-        output.writeThrough(output.getAppendOffset());
+        if (isIndexScanCheaper(sources)) {
+            copyIndexedRecords(sources, output, moves);
+        } else {
+            sources.forEach(source -> copyLiveRecords(source, output, moves));
+        }
+        output.writeThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION);
         if (output.getAppendOffset() == 0) {
             segments.deleteSegment(output);
             return;
@@ -76,16 +84,45 @@ final class SegmentCompactor implements AutoCloseable {
         NativeMemory.freeMemory(outputBuffer);
     }
 
+    boolean isIndexScanCheaper(List<Segment> sources) {
+        long garbageBytes = sources.stream()
+                .mapToLong(source -> source.getFileBytes() - source.getLiveBytes())
+                .sum();
+        long liveBytes = segments.listSegments().stream()
+                .mapToLong(Segment::getLiveBytes)
+                .sum();
+        return liveBytes < garbageBytes * INDEX_ENTRIES_PER_RECORD_READ;
+    }
+
+    private void copyIndexedRecords(List<Segment> sources, Segment output, List<List<RecordMove>> moves) {
+        var sourceIds = new BitSet();
+        for (Segment source : sources) {
+            source.loadPrefix(source.getFileBytes(), readBuffer);
+            sourceIds.set(source.getId());
+        }
+        for (int partition = 0; partition < indexes.size(); partition++) {
+            copyRecords(
+                    indexes.get(partition).listLiveRecords(sourceIds, dutyCycle::pauseIfDue),
+                    output,
+                    moves.get(partition));
+        }
+    }
+
     private void copyLiveRecords(Segment source, Segment output, List<List<RecordMove>> moves) {
         forEachBatch(listRecords(source), (batch, partition) -> {
             indexes.get(partition).retainLiveRecords(batch);
-            for (RecordMove move : batch) {
-                MemorySegment record = codec.readRawRecord(source, Location.getOffset(move.oldLocation()))
-                        .bytes();
-                moves.get(partition)
-                        .add(new RecordMove(move.position(), move.oldLocation(), output.appendRecord(record)));
-            }
+            copyRecords(batch, output, moves.get(partition));
         });
+    }
+
+    private void copyRecords(List<RecordMove> liveRecords, Segment output, List<RecordMove> moves) {
+        for (RecordMove live : liveRecords) {
+            long location = live.oldLocation();
+            MemorySegment record = codec.readRawRecord(segments.getSegment(location), Location.getOffset(location))
+                    .bytes();
+            moves.add(new RecordMove(live.position(), location, output.appendRecord(record)));
+            dutyCycle.pauseIfDue();
+        }
     }
 
     private List<List<RecordMove>> listRecords(Segment source) {

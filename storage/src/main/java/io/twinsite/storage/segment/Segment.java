@@ -14,14 +14,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One file of records. A single thread fills and reads it in a buffer; once sealed, it is an immutable mapping. */
 public final class Segment {
-    /** Syncing in small steps keeps the disk's queue short for the write-ahead log's commits. */
-    private static final int SYNC_STEP_BYTES = 1 << 20;
+    // Syncing in steps keeps the disk's queue short for the write-ahead log's commits.
+    private static final int URGENT_STEP_BYTES = 1 << 20;
+    private static final int PACED_STEP_BYTES = 256 << 10;
+    private static final int PAUSE_PER_STEP_TIME = 8;
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final byte[] NO_BYTES = {};
     private static final int PAGE_BYTES = NativeMemory.getPageBytes();
@@ -99,17 +105,23 @@ public final class Segment {
         return Location.encodeLocation(id, offset, recordBytes);
     }
 
-    /** Makes the buffer durable up to {@code endOffset}. */
-    public void writeThrough(int endOffset) {
+    /** Makes the buffer durable up to {@code endOffset}. Leaves the disk mostly idle unless {@code isUrgent}. */
+    public void writeThrough(int endOffset, BooleanSupplier isUrgent) {
         try (var channel = FileChannel.open(path, CREATE, WRITE)) {
             if (fileBytes == 0) {
                 Directories.syncDirectory(path.resolveSibling("."));
             }
             long position = fileBytes;
             while (position < endOffset) {
-                var step = data.asSlice(position, Math.min(SYNC_STEP_BYTES, endOffset - position));
-                position += channel.write(step.asByteBuffer(), position);
+                boolean isPaced = !isUrgent.getAsBoolean();
+                long startNanos = System.nanoTime();
+                long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, endOffset - position);
+                position += channel.write(data.asSlice(position, stepBytes).asByteBuffer(), position);
                 channel.force(false);
+                if (isPaced && position < endOffset) {
+                    LockSupport.parkNanos(
+                            Math.min(MAX_PAUSE_NANOS, (System.nanoTime() - startNanos) * PAUSE_PER_STEP_TIME));
+                }
             }
             fileBytes = position;
         } catch (IOException exception) {

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Appends one shard's records to segment buffers, which its flushes write to the files. */
 public final class SegmentAppender implements AutoCloseable {
@@ -40,11 +41,11 @@ public final class SegmentAppender implements AutoCloseable {
     }
 
     /** Adds the file writes to {@code flush}. They are synced before the index entries that refer to them commit. */
-    public void freezeChanges(List<FrozenChanges> flush) {
+    public void freezeChanges(List<FrozenChanges> flush, BooleanSupplier isUrgent) {
         for (BufferedSegment buffered : bufferedSegments) {
             Segment segment = buffered.segment();
             int endOffset = segment.getAppendOffset();
-            flush.add(new FrozenChanges(_ -> segment.writeThrough(endOffset), () -> {}));
+            flush.add(new FrozenChanges(_ -> segment.writeThrough(endOffset, isUrgent), () -> {}));
             if (!buffered.equals(bufferedSegments.getLast())) {
                 flush.add(new FrozenChanges(_ -> segment.seal(), () -> releaseBuffer(buffered)));
             }

@@ -29,13 +29,14 @@ class SegmentBackendTest {
                 var index = new PartitionIndex(0, segments);
                 var compactor = new SegmentCompactor(segments, List.of(index));
                 var prefetcher = new Prefetcher(segments, "prefetch-");
-                var appender = new SegmentAppender(segments, SEGMENT_BYTES)) {
+                var appender = new SegmentAppender(segments, SEGMENT_BYTES);
+                var cacheSlots = new CacheSlots(CachedDocuments.SLOT_COUNT)) {
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
             var collector = new GarbageCollector(segments, compactor, sorter, epochs, SEGMENT_BYTES);
             var shared = new SharedComponents(
                     segments, List.of(index), Hashing.komihash5_0(), prefetcher, prefetcher, epochs, collector);
-            var backend = new SegmentBackend(0, shared, appender);
+            var backend = new SegmentBackend(0, shared, appender, cacheSlots);
             var store = new MemoryKeyValueStore();
             var documents = backend.openDocuments(0, store, new UnflushedBytes());
             var flush = new ArrayList<FrozenChanges>();
@@ -44,7 +45,7 @@ class SegmentBackendTest {
             documents.freezeChanges(flush);
             documents.putDocument(createDocument(Key.of("pallet-1"), 1, SEGMENT_BYTES / 2));
             documents.putDocument(createDocument(Key.of("pallet-2"), 1, SEGMENT_BYTES / 2));
-            backend.freezeChanges(flush);
+            backend.freezeChanges(flush, () -> true);
             flush.forEach(changes -> changes.batchWriter().accept(store));
 
             Segment fullSegment = segments.listSegments().getFirst();

@@ -1,0 +1,185 @@
+package io.twinsite.storage.logstructured;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.engine.DocumentBackend.DocumentSnapshot;
+import io.twinsite.storage.engine.DocumentBackend.Documents;
+import io.twinsite.storage.engine.FrozenChanges;
+import io.twinsite.storage.engine.UnflushedBytes;
+import io.twinsite.storage.keyvalue.KeyValueReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A direct-mapped write-back cache of one partition's most often written documents. Such a document reaches the segments
+ * and the index once per flush instead of once per write (journal/hot-path.md).
+ *
+ * <p>Invariant: the backing documents are current, except for those in dirty slots.
+ */
+final class CachedDocuments implements Documents {
+    /** One bit per slot in a {@code long}. */
+    static final int SLOT_COUNT = Long.SIZE;
+
+    private static final int MISS = -1;
+
+    /** A cached write counts partly toward the next flush, which bounds the log that a restart must replay. */
+    private static final int ABSORBED_BYTES_DIVISOR = 4;
+
+    private final Documents backing;
+    private final CacheSlots slots;
+    private final int firstSlot;
+    private final UnflushedBytes unflushedBytes;
+
+    /** Per slot, the hash of its key, then the hash of the last key that was written to it. */
+    private final int[] hashes = new int[2 * SLOT_COUNT];
+
+    private long occupiedMask;
+    private long dirtyMask;
+
+    CachedDocuments(Documents backing, CacheSlots slots, UnflushedBytes unflushedBytes) {
+        this.backing = backing;
+        this.slots = slots;
+        this.firstSlot = slots.reserveSlots(SLOT_COUNT);
+        this.unflushedBytes = unflushedBytes;
+    }
+
+    @Override
+    public @Nullable DocumentMetadata getMetadata(Key key) {
+        int slot = findSlot(key);
+        return slot == MISS ? backing.getMetadata(key) : slots.readMetadata(firstSlot + slot);
+    }
+
+    @Override
+    public @Nullable Document getDocument(Key key) {
+        int slot = findSlot(key);
+        return slot == MISS ? backing.getDocument(key) : slots.readDocument(firstSlot + slot);
+    }
+
+    @Override
+    public @Nullable Document getDocumentWithoutBody(Key key) {
+        int slot = findSlot(key);
+        if (slot == MISS) {
+            return backing.getDocumentWithoutBody(key);
+        }
+        Document document = slots.readDocument(firstSlot + slot);
+        return new Document(key, document.metadata(), document.content().omitBody());
+    }
+
+    @Override
+    public int estimateSizeBytes(Key key) {
+        int slot = findSlot(key);
+        return slot == MISS ? backing.estimateSizeBytes(key) : slots.getDocumentBytes(firstSlot + slot);
+    }
+
+    // A key takes a slot with two consecutive writes to it, so keys that are written once evict nothing.
+    @Override
+    public void putDocument(Document document) {
+        Key key = document.key();
+        int slot = getHomeSlot(key);
+        boolean isCached = findSlot(key) != MISS;
+        boolean isRepeated = hashes[2 * slot + 1] == key.hashCode();
+        hashes[2 * slot + 1] = key.hashCode();
+        if (!isCached && isRepeated) {
+            writeBack(1L << slot);
+        }
+        if (!((isCached || isRepeated) && tryWriteSlot(slot, document))) {
+            discardSlot(key);
+            backing.putDocument(document);
+        }
+    }
+
+    @Override
+    public void putMetadata(Key key, DocumentMetadata metadata) {
+        int slot = findSlot(key);
+        if (slot == MISS) {
+            backing.putMetadata(key, metadata);
+        } else {
+            putDocument(new Document(
+                    key, metadata, slots.readDocument(firstSlot + slot).content()));
+        }
+    }
+
+    @Override
+    public void removeDocument(Key key) {
+        discardSlot(key);
+        backing.removeDocument(key);
+    }
+
+    @Override
+    public DocumentPage scanDocuments(long position, int maxCount, int maxBytes) {
+        writeBack(dirtyMask);
+        return backing.scanDocuments(position, maxCount, maxBytes);
+    }
+
+    @Override
+    public DocumentPage scanMetadata(long position, int maxCount) {
+        writeBack(dirtyMask);
+        return backing.scanMetadata(position, maxCount);
+    }
+
+    @Override
+    public boolean prefetchDocument(Key key, Runnable onLoaded) {
+        return findSlot(key) == MISS && backing.prefetchDocument(key, onLoaded);
+    }
+
+    @Override
+    public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
+        writeBack(dirtyMask);
+        return backing.openSnapshot(storeSnapshot);
+    }
+
+    @Override
+    public void freezeChanges(List<FrozenChanges> flush) {
+        // These bytes belong to the flush that has started, and must not count toward the next.
+        unflushedBytes.runUncounted(() -> writeBack(dirtyMask));
+        backing.freezeChanges(flush);
+    }
+
+    @Override
+    public void clear() {
+        occupiedMask = 0;
+        dirtyMask = 0;
+        backing.clear();
+    }
+
+    private int findSlot(Key key) {
+        int slot = getHomeSlot(key);
+        boolean isHit = (occupiedMask & 1L << slot) != 0
+                && hashes[2 * slot] == key.hashCode()
+                && slots.holdsKey(firstSlot + slot, key);
+        return isHit ? slot : MISS;
+    }
+
+    private boolean tryWriteSlot(int slot, Document document) {
+        if (!slots.tryWriteDocument(firstSlot + slot, document)) {
+            return false;
+        }
+        hashes[2 * slot] = document.key().hashCode();
+        occupiedMask |= 1L << slot;
+        dirtyMask |= 1L << slot;
+        unflushedBytes.addBytes(slots.getDocumentBytes(firstSlot + slot) / ABSORBED_BYTES_DIVISOR);
+        return true;
+    }
+
+    private void discardSlot(Key key) {
+        int slot = findSlot(key);
+        if (slot != MISS) {
+            occupiedMask &= ~(1L << slot);
+            dirtyMask &= ~(1L << slot);
+        }
+    }
+
+    private void writeBack(long slotMask) {
+        for (long remaining = dirtyMask & slotMask; remaining != 0; remaining &= remaining - 1) {
+            backing.putDocument(slots.readDocument(firstSlot + Long.numberOfTrailingZeros(remaining)));
+        }
+        dirtyMask &= ~slotMask;
+    }
+
+    // The partition comes from the hash's high half.
+    private static int getHomeSlot(Key key) {
+        return key.hashCode() & (SLOT_COUNT - 1);
+    }
+}

@@ -1,0 +1,67 @@
+package io.twinsite.storage.engine;
+
+import static io.twinsite.storage.PartitionModel.createDocument;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Key;
+import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.keyvalue.KeyValueReader;
+import io.twinsite.storage.memory.MemoryKeyValueStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BufferedShardTest implements DocumentBackend {
+    private static final int FLUSH_BYTES = 10_000;
+
+    private final List<BooleanSupplier> urgencyByFlush = new ArrayList<>();
+
+    // The executor runs nothing, so the first flush stays in progress.
+    private final BufferedShard shard = new BufferedShard(
+            0,
+            EngineOptions.createDefault(1, 1).withFlushPolicy(FLUSH_BYTES, Duration.ofHours(1)),
+            new MemoryKeyValueStore(),
+            this,
+            _ -> {});
+
+    @Override
+    public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
+        return new KeyValueDocuments(partition, store, unflushedBytes);
+    }
+
+    @Override
+    public void freezeChanges(List<FrozenChanges> flush, BooleanSupplier isUrgent) {
+        urgencyByFlush.add(isUrgent);
+    }
+
+    @BeforeEach
+    void startFlush() {
+        writeAndTick("first", FLUSH_BYTES);
+    }
+
+    @Test
+    void makesFlushUrgentWhenNextIsHalfFull() {
+        writeAndTick("second", FLUSH_BYTES / 4);
+        assertThat(urgencyByFlush).map(BooleanSupplier::getAsBoolean).containsExactly(false);
+
+        writeAndTick("third", FLUSH_BYTES / 4);
+
+        assertThat(urgencyByFlush).map(BooleanSupplier::getAsBoolean).containsExactly(true);
+    }
+
+    @Test
+    void makesFlushUrgentWhenCallbackWaits() {
+        shard.getPartition(0).requestFlush(() -> {});
+        shard.tick(0, _ -> {});
+
+        assertThat(urgencyByFlush).map(BooleanSupplier::getAsBoolean).containsExactly(true);
+    }
+
+    private void writeAndTick(String key, int bodyBytes) {
+        shard.getPartition(0).getDocuments().putDocument(createDocument(Key.of(key), 1, bodyBytes));
+        shard.tick(0, _ -> {});
+    }
+}
