@@ -32,6 +32,9 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private final List<Mutation> openChunk = new ArrayList<>();
     private long openChunkBytes;
 
+    /** The sizes of the open chunk's entries by sequence, so that trimming reads none of their objects. */
+    private final int[] openEntryBytes = new int[MutationChunk.MAX_ENTRY_COUNT];
+
     /** The closed chunk that the latest replacements changed. It is encoded once, before any other access. */
     private @Nullable List<Mutation> editedChunk;
 
@@ -62,6 +65,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         }
         openChunk.add(mutation);
         openChunkBytes += sizeBytes;
+        openEntryBytes[getOpenSlot(nextSequence)] = sizeBytes;
         addEntryBytes(nextSequence++, sizeBytes);
         if (openChunk.size() >= MutationChunk.MAX_ENTRY_COUNT || openChunkBytes >= MutationChunk.MAX_BYTES) {
             closeOpenChunk();
@@ -97,7 +101,10 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         List<Mutation> chunk = isOpen ? openChunk : editChunk(sequence);
         Mutation replaced = chunk.set((int) (sequence - chunk.getFirst().sequence()), mutation);
         int sizeDelta = mutation.getSizeBytes() - replaced.getSizeBytes();
-        openChunkBytes += isOpen ? sizeDelta : 0;
+        if (isOpen) {
+            openChunkBytes += sizeDelta;
+            openEntryBytes[getOpenSlot(sequence)] += sizeDelta;
+        }
         addEntryBytes(sequence, sizeDelta);
     }
 
@@ -201,6 +208,10 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         frozenNextSequence = nextSequence;
     }
 
+    private static int getOpenSlot(long sequence) {
+        return (int) (sequence % MutationChunk.MAX_ENTRY_COUNT);
+    }
+
     private long getFirstOpenSequence() {
         return nextSequence - openChunk.size();
     }
@@ -214,7 +225,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
 
     private int getBufferedEntryBytes(long sequence) {
         return sequence >= getFirstOpenSequence()
-                ? openChunk.get((int) (sequence - getFirstOpenSequence())).getSizeBytes()
+                ? openEntryBytes[getOpenSlot(sequence)]
                 : bufferedChunks.ceilingEntry(sequence).getValue().getEntryBytes(sequence);
     }
 

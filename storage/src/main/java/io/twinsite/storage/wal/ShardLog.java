@@ -214,7 +214,7 @@ public final class ShardLog {
 
     private void resolveAddresses(WalBatch batch, long batchNumber) {
         long batchAddress = batch.getDurableAddress();
-        WalBatch.decodeRecords(batch.openReader(), (groupId, index, _, offset) -> {
+        batch.forEachEntry((groupId, index, offset) -> {
             GroupIndex group = getGroup(groupId);
             if (group.containsEntry(index)
                     && group.getAddress(index) == WalAddress.encodePendingAddress(batchNumber, offset)) {

@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.storage.CorruptionException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** The encoded records of one shard turn. Defines the record format: a type byte, a group ID and the type's fields. */
 final class WalBatch {
@@ -20,6 +21,16 @@ final class WalBatch {
     private final int shardIndex;
     private final ByteWriter records = new ByteWriter();
     private volatile long durableAddress = NOT_DURABLE;
+
+    // Two values per entry: its group ID and offset, then its index. Decoding the records instead would miss the cache.
+    private long[] entryLocators = new long[2];
+    private int entryLocatorCount;
+
+    /** Receives the position of an entry in its batch. */
+    @FunctionalInterface
+    interface EntryVisitor {
+        void visitEntry(int groupId, long index, int offset);
+    }
 
     /** Receives decoded records. */
     interface RecordVisitor {
@@ -58,6 +69,11 @@ final class WalBatch {
     int addEntry(int groupId, long index, long term, int type, byte[] payload) {
         addIndexRecord(ENTRY, groupId, index, term);
         int offset = records.getSize();
+        if (entryLocatorCount == entryLocators.length) {
+            entryLocators = Arrays.copyOf(entryLocators, 2 * entryLocatorCount);
+        }
+        entryLocators[entryLocatorCount++] = (long) groupId << Integer.SIZE | offset;
+        entryLocators[entryLocatorCount++] = index;
         records.writeByte(type);
         records.writeInt(payload.length);
         records.writeRaw(payload, 0, payload.length);
@@ -90,8 +106,12 @@ final class WalBatch {
         return ByteBuffer.wrap(records.getBuffer(), 0, records.getSize());
     }
 
-    ByteReader openReader() {
-        return new ByteReader(records.getBuffer(), 0, records.getSize());
+    void forEachEntry(EntryVisitor visitor) {
+        for (int position = 0; position < entryLocatorCount; position += 2) {
+            long groupAndOffset = entryLocators[position];
+            visitor.visitEntry(
+                    (int) (groupAndOffset >>> Integer.SIZE), entryLocators[position + 1], (int) groupAndOffset);
+        }
     }
 
     /** Returns the batch to its shard; the writer must not use it afterwards. */
@@ -113,6 +133,7 @@ final class WalBatch {
 
     void clear() {
         records.clear();
+        entryLocatorCount = 0;
         durableAddress = NOT_DURABLE;
     }
 
