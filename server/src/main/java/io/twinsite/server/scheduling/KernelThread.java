@@ -49,8 +49,13 @@ record KernelThread(long id) {
 
     /** Returns at most the first 15 characters of the name. */
     String readName() throws IOException {
-        return Files.readString(TASK_DIRECTORY.resolve(Long.toString(id), "comm"))
-                .strip();
+        return readTaskFile("comm").strip();
+    }
+
+    /** Returns the time for which the thread has run, without the time that it waited for a CPU. */
+    Duration readCpuTime() throws IOException {
+        String statistics = readTaskFile("schedstat");
+        return Duration.ofNanos(Long.parseLong(statistics, 0, statistics.indexOf(' '), 10));
     }
 
     int readNice() throws IOException {
@@ -82,6 +87,10 @@ record KernelThread(long id) {
             MemorySegment mask = arena.allocateFrom(JAVA_BYTE, cpus.toByteArray());
             callKernel(SCHED_SETAFFINITY, mask.byteSize(), mask.address());
         }
+    }
+
+    private String readTaskFile(String name) throws IOException {
+        return Files.readString(TASK_DIRECTORY.resolve(Long.toString(id), name));
     }
 
     private MemorySegment readAttributes(Arena arena) throws IOException {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * Keeps background work from delaying requests, without privileges; journal/hot-path.md has the measurements.
  *
  * <p>Background threads get a lower weight. The log and shard threads get short time slices, which let them preempt when
- * they wake. The JIT compiler keeps its weight, because a node that starts under load cannot keep up without its output.
+ * they wake. The JIT compiler keeps its weight until it is warm, because a node that starts under load cannot keep up without its output.
  *
  * <p>With {@code pinsShards}, each shard gets its own CPUs: otherwise two shards that wake each other end up sharing one
  * CPU, while a background thread has another to itself.
@@ -26,13 +26,21 @@ public final class SchedulingPolicy {
     /** The collector's threads run while the shards are stopped, and are spread in the same way. */
     private static final Pattern SPREAD_THREAD_NAME = Pattern.compile("(?:shard-|GC Thread#)(\\d+)");
 
+    private static final Duration BACKGROUND_SLICE = Duration.ofNanos(300_000);
+
+    /** By then the write path is compiled, and a recompilation would take half a CPU from a shard. */
+    private static final Duration COMPILER_WARM_UP_CPU_TIME = Duration.ofSeconds(20);
+
+    private static final int WARM_COMPILER_NICE_INCREMENT = 6;
+
     private record Priority(Pattern threadName, int niceIncrement, Duration slice) {}
 
     /** The first match applies. The last resets an inherited slice; lowering an inherited nice value needs privileges. */
     private static final List<Priority> PRIORITIES = List.of(
             new Priority(Pattern.compile("wal-\\d"), 0, Duration.ofNanos(100_000)),
             new Priority(SPREAD_THREAD_NAME, 0, Duration.ofMillis(1)),
-            new Priority(Pattern.compile("engine-flush|rocksdb:"), 10, Duration.ZERO),
+            new Priority(Pattern.compile("engine-flush|rocksdb:"), 10, BACKGROUND_SLICE),
+            new Priority(Pattern.compile("C[12] Compiler|ForkJoinPool"), 0, BACKGROUND_SLICE),
             new Priority(Pattern.compile(".*"), 0, Duration.ZERO));
 
     private final int shardCount;
@@ -85,7 +93,10 @@ public final class SchedulingPolicy {
             if (pinsShards) {
                 pinThread(thread, selectCpus(name, processCpus));
             }
-            thread.setPriority(processNice + priority.niceIncrement(), priority.slice());
+            boolean isWarmCompiler =
+                    name.startsWith("C2 Compiler") && thread.readCpuTime().compareTo(COMPILER_WARM_UP_CPU_TIME) >= 0;
+            int niceIncrement = isWarmCompiler ? WARM_COMPILER_NICE_INCREMENT : priority.niceIncrement();
+            thread.setPriority(processNice + niceIncrement, priority.slice());
         } catch (IOException e) {
             LOG.debug("cannot schedule a thread, which may have ended: thread_id={}", thread.id(), e);
         }

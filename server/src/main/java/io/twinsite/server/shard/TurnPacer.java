@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * is never delayed, and neither is a saturated one, whose turns are longer than the interval.
  */
 final class TurnPacer {
-    static final long TURN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+    static final long TURN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(450);
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MIN_PACED_OPERATIONS_PER_WINDOW = 800;
