@@ -5,7 +5,7 @@ With compression and the log-structured engine in place, a profile of an overloa
 | Change | Own effect | Decision |
 |---|---|---|
 | Two shards per two-core node instead of one | Saturation 92,000–97,000 to 137,000–149,000 writes/s | Kept. We had guessed that background threads need a core of their own. |
-| At least 0.7 ms between a busy shard's turns | At 50,000 writes/s, in three configurations: 154 to 134, 202 to 162 and 158 to 144 µs per write. Median latency rose by 0.7–1.8 ms. | Kept |
+| At least 0.7 ms between a busy shard's turns | At 50,000 writes/s, in three configurations: 154 to 134, 202 to 162 and 158 to 144 µs per write. Median latency rose by 0.7–1.8 ms. | Kept; later 0.45 ms |
 | Parallel collector against ZGC | Same saturation rate; tails inconclusive | Parallel |
 | Parallel collector against G1, both on a pre-touched heap | Inside the noise: 115–127 against 115 µs; young pauses of 6–13 ms for both | Open. G1 would avoid the full collections that large bodies cause. |
 | Pre-touched heap, huge pages, compact headers | Not measured apart | Kept, for the page faults in the profile |
@@ -27,17 +27,60 @@ Part of the tail was the generator's. Its ZGC heap grew during a run and stalled
 | A busy change feed polled less often | Feed threads from 9% to 5% of a core | Kept, at 25 ms |
 | The commit index waits 40 ms for the group's next append; segment compaction in 0.2 ms slices | Not measured apart | Kept |
 | ZGC, again | One run at 60,000 writes/s: p99 187 ms and 204 µs per write | Parallel |
-| A write-back cache for hot documents | Estimated at 8% of the CPU, with more survivors in each collection | Not built |
+| A write-back cache for hot documents | Estimated at 8% of the CPU, with more survivors in each collection | Built later, outside the heap |
 
 Two of these changes did harm, and no test noticed.
 
 - The lower compiler priority took 2 × 3 separate machines from 71,000–74,000 to 42,000–51,000 writes/s per site: under saturation the hot path was never compiled. It had been tuned on one machine, below saturation.
 - The spread flush could seal a segment before its last records were indexed, after which the garbage collector could delete it too early. A reviewer found this by reading. The flush was spread only above 64 partitions per shard, which no crash test and no simulated cluster had. It is now spread at any size.
 
-## Why the 10 ms is still missed
+## Where the time goes below saturation
 
-At 40,000 writes/s the profile is flat: a third is the kernel, mostly wake-ups, and no Java method exceeds 3%. The cost of a write is then 212 µs, against 95 µs at saturation, so the nodes use 8.5 of 12 cores at a third of their capacity, and every step of a write waits for a busy thread. Our explanation, which no hardware counter has confirmed, is that nearly every write at this rate is its own Raft entry, and touches the state of a partition that is no longer cached.
+At 40,000 writes/s the profile is flat: a third is the kernel, mostly wake-ups, and no Java method exceeds 3%. We guessed that the cause was one Raft entry per write, each touching a partition that is no longer cached, and that the cure was one Raft log per replica set and shard. A cluster with 16 partitions has about that shape, so it bounds the gain without the rewrite. At 80,000 writes/s, one run each, on the code of 1e98e33:
 
-The next design to try is one Raft log per replica set and shard instead of one per partition. It changes leadership, snapshots and membership, and was not attempted.
+| Cluster | µs per write | Write p99 per window, ms |
+|---|--:|--:|
+| As shipped | 127 | 23 / 17 / 20 |
+| Data on tmpfs | 119 | 10 / 12 / 14 |
+| tmpfs, 16 partitions, no segment compaction | 96 | 6 / 8 / 6 |
+| On a busier machine: as shipped, then with 16 partitions | 133, 113 | 45 / 39, then 22 / 24 |
+
+The guess was mostly wrong: the rewrite would save about 15%. Half of the tail came from the disk that six nodes share, where 8% of the time went to WAL commits longer than 2 ms. Three more runs were lost to the host, which withheld 50 to 131 CPU-seconds from each.
+
+A random read took 20 ns within the 1 MiB second-level cache and 157 to 215 ns beyond it. The third-level cache is shared with other tenants and did not help. These machines expose no hardware counters.
+
+## Fewer writes to the engine, and shorter waits
+
+Runs on a shared host differ more than most changes gain, so CPU effects were measured in pairs: a node ran the variant while its counterpart at the other site did not, at 70,000 writes/s. Equal pairs differed by up to 7%. Tails are single runs at 80,000 writes/s on an otherwise idle machine.
+
+| Change | Own effect | Decision |
+|---|---|---|
+| A write-back cache of 64 documents per partition | One pair: 202 to 181% of a core, of which the engine's threads 13 to 5. Disk traffic 510 to 315 MB/s | Kept. Keys that are written once bypass it |
+| Compaction finds live records through the index, if that is the smaller scan | Compactor 7.7 to 4.2% of a core. With the cache: worst window 19.5 to 14.2 ms | Kept |
+| Entry offsets and mutation sizes in arrays | In the profile, 2.2% to 0.7% | Kept |
+| Paced segment writes; 0.3 ms slices for background threads; a lower weight for the compiler after 20 s of its CPU time | Not measured apart. Together: worst window 16.4 to 14.2 ms, maximum 61 to 43 ms | Kept. A scheduler trace showed the compiler behind 62% of the shards' waits above 1.5 ms, and the change feed behind 20% |
+| 0.45 instead of 0.7 ms between turns | Median 4.5 to 3.4 ms and p99 13.5 to 11.7 ms, at the same CPU cost | Kept |
+| 1.4 or 1.6 ms between turns | Half as many turns, and no measurable saving | Dropped |
+| Reading each partition's objects ahead, for a whole frame or batch | Eight pairs: −1 to 5% of the shard threads, 2.7% on average. We expected 15% | Dropped; `experiments/working-set-prefetch` |
+| Less inlining (`FreqInlineSize=120`, `InlineSmallCode=1000`) | The compiler finishes sooner: 176,000–203,000 against 161,000 writes/s after 30 s. Then 118 against 113 µs per write, and p99 13.5 against 10.5 ms | Dropped, because a node runs for longer than it warms up |
+| No uncommon traps | One pair: 5% more CPU | Dropped |
+| A longer allocation prefetch distance | One pair: 2% less CPU, inside the noise | Dropped |
+
+## Why 110,000 writes/s is still missed
+
+The nodes are then about 90% busy, and a write waits for a shard thread four to six times. It would take about 30% less CPU per write, and no part of the profile is that large:
+
+| Part of a node's CPU time at 70,000 writes/s | Share |
+|---|--:|
+| Socket calls | 14% |
+| Applying entries | 14% |
+| Raft messages and timers, and indexing the WAL | 19% |
+| zstd | 7% |
+| Deciding and encoding local writes | 8% |
+| WAL thread | 7% |
+| Replicator | 6% |
+| Change feed, for the importers | 7% |
+| Engine threads and the compiler | 5% |
+| Netty, KV frames and the rest | 13% |
 
 The machines add a floor. With six nodes on one virtual disk at 30,000 writes/s, a separate process's 16 KiB write and sync took 1.9 ms at the median and 7.6 ms at p99, and the hypervisor took 9–10% of the nodes' CPU time.
