@@ -139,6 +139,28 @@ class MembershipChangeTest {
         assertThat(cluster.getValues(4, GROUP)).contains(value);
     }
 
+    @Test
+    void keepsCommittedPromotionThatLaggingLearnerLacks() {
+        var target = Membership.ofVoters(List.of(1, 2, 4), 1);
+        cluster.advanceMembership(GROUP, target);
+        cluster.commitValues(GROUP, 10);
+        cluster.waitUntilConverged();
+        cluster.network.isolateNode(4);
+        cluster.advanceMembership(GROUP, target);
+        long value = cluster.commitValues(GROUP, 1);
+        cluster.getNode(1).killProcess();
+        assertThat(cluster.getStatus(2, GROUP).commitIndex())
+                .isLessThan(cluster.getStatus(2, GROUP).lastIndex() - 1);
+
+        cluster.network.healLinks();
+        cluster.network.dropFilter = message -> message instanceof Message.VoteGranted;
+        cluster.loop.advanceTime(10L * cluster.settings.electionTimeoutMillis());
+        cluster.network.clearFaults();
+        cluster.commitValues(GROUP, 1);
+
+        assertThat(cluster.getValues(cluster.findLeaderId(GROUP), GROUP)).contains(value);
+    }
+
     /** Returns node 2 or 3, once the first entry of its term is on node 4 and on no other voter. */
     private SimulatedNode electLeaderThatReachesOnlyLearner() {
         cluster.network.dropFilter = message -> message instanceof Message.Append;

@@ -67,6 +67,15 @@ class CachedDocumentsTest {
     }
 
     @Test
+    void includesDirtyDocumentInMetadataScan() {
+        Document expected = writeVersions(KEY, 3);
+
+        assertThat(scanAllPages(position -> cache.scanMetadata(position, 10)))
+                .map(Document::metadata)
+                .containsExactly(expected.metadata());
+    }
+
+    @Test
     void matchesUncachedTableUnderCollisionsAndSizesAroundSlotSize() {
         Documents expected = new KeyValueDocuments(0, new MemoryKeyValueStore(), new UnflushedBytes());
         List<Key> keys = Stream.concat(

@@ -121,6 +121,15 @@ class LogStructuredEngineTest extends EngineContract {
     }
 
     @Test
+    void countsCachedWritesTowardFlushPressure() {
+        for (int version = 1; version <= 1000; version++) {
+            storage.getDocuments().putDocument(createDocument(DOCUMENT.key(), version, 500));
+        }
+
+        assertThat(shard.isUnderPressure()).isTrue();
+    }
+
+    @Test
     void writesNoBodyForMetadataChange() {
         Document large = createDocument(DOCUMENT.key(), 1, 100_000);
         storage.getDocuments().putDocument(large);
