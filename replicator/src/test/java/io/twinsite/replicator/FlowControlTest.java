@@ -340,6 +340,32 @@ class FlowControlTest {
         sites.drainAndVerify();
     }
 
+    @Test
+    void readsFewBytesPerTurnIfLargeEntriesFollowLosers() {
+        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        SlowStore source = sites.east.stores.getFirst();
+        SlowStore target = sites.west.stores.getFirst();
+        sites.west.clockOffsetNanos = Duration.ofSeconds(10).toNanos();
+        target.controls = new StreamControls(true, StreamControls.UNLIMITED);
+        sites.writeRandomKeys(sites.west, 1, 1, 10);
+        Content largeContent = sites.createEncodedContent(256 << 10);
+        for (int index = 0; index < 100; index++) {
+            sites.writeRandomKeys(sites.east, 1, 1, 10);
+            sites.east.writeDocument(Key.of("manifest"), largeContent);
+        }
+        bufferBacklog(sites, 1, 1);
+
+        do {
+            long initialBytes = source.readBytes;
+            sites.advanceTime(Duration.ofMillis(2));
+            assertThat(source.readBytes - initialBytes).isLessThan(1 << 20);
+        } while (source.getTrimmedSequence() < source.log.size());
+
+        assertThat(target.losers).hasSize(101);
+        target.controls = StreamControls.DEFAULTS;
+        sites.drainAndVerify();
+    }
+
     /** Gives east a backlog that is older than its latest rate sample. */
     private static void bufferBacklog(SimulatedSites sites, int writeCount, int keyCount) {
         sites.east.stores.forEach(store -> store.controls = new StreamControls(true, StreamControls.UNLIMITED));

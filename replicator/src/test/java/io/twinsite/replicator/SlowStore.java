@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationRanges;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
@@ -43,6 +44,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     long peakUncommittedCount;
     long readCount;
     long readCallCount;
+    long readBytes;
     boolean commitsStalled;
     boolean closing;
     boolean overloaded;
@@ -152,6 +154,7 @@ final class SlowStore implements ChangeSource, TargetStore {
         }
         readCount += page.size();
         readCallCount++;
+        readBytes += MutationRanges.sumSizeBytes(page);
         return page;
     }
 

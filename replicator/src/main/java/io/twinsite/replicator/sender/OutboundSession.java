@@ -161,7 +161,10 @@ final class OutboundSession {
         return batch.size();
     }
 
-    /** Answers the start of the pending body request with up to {@code maxReadCount} log reads, and returns their number. */
+    /**
+     * Answers the start of the pending body request until it has made {@code maxReadCount} log reads, and returns their
+     * number. A large page counts as several reads, because it may end with an entry that was not requested.
+     */
     int sendBodies(int maxReadCount) {
         var mutations = new ArrayList<Mutation>();
         List<Mutation> page = List.of();
@@ -172,11 +175,11 @@ final class OutboundSession {
             long nextSequence = requestedBodies.getFirst();
             if (nextSequence > source.getTrimmedSequence() && nextSequence <= source.getLastSequence()) {
                 if (!containsSequence(page, nextSequence)) {
-                    if (readCount == maxReadCount) {
+                    if (readCount >= maxReadCount) {
                         break;
                     }
                     page = source.readMutations(nextSequence, BODY_PAGE_BYTES);
-                    readCount++;
+                    readCount += 1 + (int) (MutationRanges.sumSizeBytes(page) / BatchReader.QUANTUM_BYTES);
                 }
                 mutations.add(page.get((int) (nextSequence - page.getFirst().sequence())));
                 sizeBytes += mutations.getLast().getSizeBytes();
