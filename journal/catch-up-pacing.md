@@ -75,3 +75,37 @@ replays with writes stopped differ in the same way: the CPUs waited 180 s in the
 
 Even the small runs miss the service level's 10 ms. The window aims at 10 ms of added delay for four commits in five, so
 it cannot meet that as a p99. A lower target was not tried.
+
+## The full-size catch-up
+
+On a host that withheld no CPU time, the full-size p99 was 110 to 167 ms, not 457. A log of slow turns, `perf`, the bytes
+written per thread and a separate process's sync times showed what a small catch-up lacks.
+
+| Cause | Evidence | Change | Its own effect |
+|---|---|---|---|
+| Compactions rewrote the backlog and saturated the disk | At the source they wrote 32 to 150 MB/s per node for 45 MB/s of backlog. The probe's sync had a p90 of 30 to 39 ms during the replay | Chunks of 2 KiB or more go to blob files, which only `SpaceReclaimer` rewrites | Compactions wrote 0 to 4 MB/s, and once 33 (one run each, 5 million mutations, 4 s samples) |
+| A catch-up of over 30 s is elided, and the source read a whole range per link in one turn | Turns of 11 ms of CPU time on average among those above 10 ms | `RangeReader` reads 128 KiB per link and turn, and a link finishes one range before the next | None on the p99, together with the next row: 57 to 73 ms in one small run, and 141 to 162 ms at full size |
+| Scans filled the block cache, and read one record too many | Page faults were a fifth of the source shard's time | Scans bypass the cache | Not measured apart |
+| A frame of losers' bodies took hundreds of seeks | `sendBodies` and seeks in the samples of the longest turns | 16 reads per frame | See below |
+
+**Bypassing the cache first did harm.** Each seek then read a block of every sorted run. One turn took 320 ms of CPU time,
+probably for losers' bodies, and 217 writes were indeterminate; a full-size run of `8be4c35` had 441 errors. No run has
+had an error since the bound on reads and the blob files, which also make seeks cheap.
+
+`catch-up --warmup 4s --duration 1s`, alternating, with the nodes on 12 cores and one disk. The first old run used
+`--warmup 6s --duration 2s` and another machine of the same kind. Only it and the last new run included the history check.
+
+| | `3842e04` | `50d9103` |
+|---|--:|--:|
+| Write p50 during the replay, ms | 25; 26; 35 | 8.5; 9.7; 14 |
+| Write p99, ms | 141; 110; 167 | 64; 72; 67 |
+| Longest write, ms | 285; 253; 387 | 174; 224; 132 |
+| Replay, s | 33; 33; 33 | 17; 19; 24 |
+| The probe's sync p90, ms | 34; 30; 39 | 3.7; 7.2; 16 |
+| Write p99 while buffering at saturation, ms | 169; 187; 157 | 272; 140; 113 |
+
+Two guesses were wrong. No full collection occurred, and segment garbage collection wrote only 5 MB/s.
+
+Three costs remain at the target. It resolves a range in one turn of about 7 ms, and applies it in 3 ms. Young collections
+take 15 to 30 ms every 2 s. Until its log reaches `wal_size`, zero-filling new segments is a third of what it writes.
+Shorter ranges were not built: without elision, one small run took 13.5 s instead of 8.9 s, with a p99 of 56 ms instead of 73.

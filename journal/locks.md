@@ -72,6 +72,40 @@ That fixed budget, with at most four uncommitted batches per document, was too s
 grows with the time since the previous turn, by one item per 15 µs up to 4,096, and a drain waits for its commits only when
 a quarter of the shard's memory budget is in use. A later run, at load average 40, drained in 5.4 s.
 
+### The drain stalled other keys
+
+That budget raised other keys' write p99 to 262 ms. A temporary log of slow turns, with their CPU time, and `perf` showed
+two causes.
+
+- **The budget asked for more than a shard can do.** An item cost about 15 µs with its commit, on a thread that also served
+  requests, and earned the next item after 15 µs. So each turn was longer than the last, up to 4,096 items and 40 to 60 ms.
+  A turn now gets a slice of 0.5 ms. The guaranteed rate is one item per 25 µs, which drains 200,000 in 5 s, and a turn
+  takes only a quarter of the overdue items, so one collector pause does not cause a second stall. Entries are read 32 at
+  a time, by a range scan.
+- **The event loop did not poll its sockets.** With short slices, ticks were still 40 to 56 ms apart, all of it CPU time
+  and with no long task. A log sync that ends during a turn queues a task, which queues the next turn, and Netty polls only
+  when its queue is empty. `TurnScheduler` allows two turns between polls.
+
+Three alternating rounds of `lock-queue --rate 2500 --keys 20000 --warmup 10s --lock-duration 18s`, with one shard per
+node, 256 partitions and data in memory, on 10 CPUs that builds shared:
+
+| Version | Other keys' p99, ms | Maximum, ms | Drain, s |
+|---|--:|--:|--:|
+| `3842e04` | 195; 142; 137 | 606; 453; 430 | 4.3; 4.4; 4.1 |
+| Polling only | 142; 187; 105 | 541; 475; 391 | 4.4; 4.4; 4.1 |
+| Slices and scans only | 44; 26; 21 | 125; 133; 57 | 3.4; 3.5; 3.3 |
+| Both, `8be4c35` | 36; 13; 21 | 114; 42; 79 | 5.0; 3.4; 3.9 |
+
+Polling alone gains nothing while one turn takes 50 ms, and its gain on top of the slices is inside the noise.
+
+With the standard layout on a disk and an idle machine, the p99 was 189, 362 and 137 ms before, and 11 and 24 ms in the two
+runs after, between them. The drain went from 4.2-5.3 s to 3.7-4.1 s. The worst old run had a write of 1.3 s and failed,
+because 99,000 of the queued writes were not acknowledged; a change of leader is the likely cause.
+
+The first attempt failed. RocksDB's point reads were the largest part of the profile, so it used range scans, and
+stopped counting the batch's own time toward the next budget, at 10 µs per item. The p99 stayed at 144 to 173 ms in two
+runs: the scans filled the block cache, which cost page faults, and the commits and requests still earned the next batch.
+
 ## What the property test missed
 
 Eight bugs were seeded to check `ConvergenceTest`. It caught six within 57 of its 300 seeds. It missed "a new leader does
