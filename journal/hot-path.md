@@ -43,7 +43,7 @@ At 40,000 writes/s the profile is flat: a third is the kernel, mostly wake-ups, 
 | As shipped | 127 | 23 / 17 / 20 |
 | Data on tmpfs | 119 | 10 / 12 / 14 |
 | tmpfs, 16 partitions, no segment compaction | 96 | 6 / 8 / 6 |
-| On a busier machine: as shipped, then with 16 partitions | 133, 113 | 45 / 39, then 22 / 24 |
+| 47866be on a busier machine: as shipped, then with 16 partitions | 133, 113 | 45 / 39, then 22 / 24 |
 
 The guess was mostly wrong: the rewrite would save about 15%. Half of the tail came from the disk that six nodes share, where 8% of the time went to WAL commits longer than 2 ms. Three more runs were lost to the host, which withheld 50 to 131 CPU-seconds from each.
 
@@ -61,7 +61,7 @@ Runs on a shared host differ more than most changes gain, so CPU effects were me
 | Paced segment writes; 0.3 ms slices for background threads; a lower weight for the compiler after 20 s of its CPU time | Not measured apart. Together: worst window 16.4 to 14.2 ms, maximum 61 to 43 ms | Kept. A scheduler trace showed the compiler behind 62% of the shards' waits above 1.5 ms, and the change feed behind 20% |
 | 0.45 instead of 0.7 ms between turns | Median 4.5 to 3.4 ms and p99 13.5 to 11.7 ms, at the same CPU cost | Kept |
 | 1.4 or 1.6 ms between turns | Half as many turns, and no measurable saving | Dropped |
-| Reading each partition's objects ahead, for a whole frame or batch | Eight pairs: −1 to 5% of the shard threads, 2.7% on average. We expected 15% | Dropped; `experiments/working-set-prefetch` |
+| Reading each partition's objects ahead, for a whole frame or batch | Eight pairs: −1 to 5% of the shard threads, 2.5% on average. We expected 15% | Dropped; `experiments/working-set-prefetch` |
 | Less inlining (`FreqInlineSize=120`, `InlineSmallCode=1000`) | The compiler finishes sooner: 176,000–203,000 against 161,000 writes/s after 30 s. Then 118 against 113 µs per write, and p99 13.5 against 10.5 ms | Dropped, because a node runs for longer than it warms up |
 | No uncommon traps | One pair: 5% more CPU | Dropped |
 | A longer allocation prefetch distance | One pair: 2% less CPU, inside the noise | Dropped |
@@ -70,7 +70,7 @@ Runs on a shared host differ more than most changes gain, so CPU effects were me
 
 The nodes are then about 90% busy, and a write waits for a shard thread four to six times. It would take about 30% less CPU per write, and no part of the profile is that large:
 
-| Part of a node's CPU time at 70,000 writes/s | Share |
+| Part of a node's CPU time at 70,000 writes/s, from one profile that included the read-ahead | Share |
 |---|--:|
 | Socket calls | 14% |
 | Applying entries | 14% |
