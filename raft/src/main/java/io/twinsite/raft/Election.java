@@ -200,7 +200,7 @@ final class Election {
         long rank = replica.getMemberships().getLatest().voters().stream()
                 .filter(nodeId ->
                         nodeId != shard.nodeId && shard.peers.openPeer(nodeId).canLead())
-                .filter(nodeId -> !shard.isLeadershipEligible() || order.compare(nodeId, shard.nodeId) < 0)
+                .filter(nodeId -> !shard.acceptsLeadership() || order.compare(nodeId, shard.nodeId) < 0)
                 .count();
         phase = Phase.IDLE;
         deadlineMillis = shard.getNowMillis() + rank * stepMillis;

@@ -100,17 +100,22 @@ final class GroupLog {
         return index > evictedIndex;
     }
 
-    /** Returns null if the entry is not cached, and is still loading or this tick's read-back budget is spent. */
     @Nullable
     LogEntry tryReadEntry(long index) {
+        return tryReadEntry(index, shard.readBackBytes);
+    }
+
+    /** Returns null if the entry is not cached, and is still loading or {@code readBackBytes} is spent. */
+    @Nullable
+    LogEntry tryReadEntry(long index, Budget readBackBytes) {
         if (isCached(index)) {
             return getCachedEntry(index);
         }
-        if (!shard.readBackBytes.isAvailable() || store.prefetchEntry(groupId, index)) {
+        if (!readBackBytes.isAvailable() || store.prefetchEntry(groupId, index)) {
             return null;
         }
         LogEntry entry = store.readEntry(groupId, index);
-        shard.readBackBytes.acquire((long) entry.payload().length + READ_OVERHEAD_BYTES);
+        readBackBytes.acquire((long) entry.payload().length + READ_OVERHEAD_BYTES);
         return entry;
     }
 

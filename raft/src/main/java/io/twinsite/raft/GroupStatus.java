@@ -8,8 +8,8 @@ import java.util.List;
  * @param historyId identifies the first boot of the group, and is higher for a later one; 0 if unknown
  * @param leaderId the known leader, or 0
  * @param membership the newest membership, which may be uncommitted
- * @param isRecovering whether the restarted-replica rule still excludes this replica from votes and quorums, or
- *     its leader is still rebuilding it
+ * @param isRecovering whether the restarted-replica rule still excludes this replica from votes and quorums, its
+ *     leader is still rebuilding it, or it is replaying its log
  * @param awaitedNodes the nodes whose return or answer would resolve {@code blockedCause}
  * @param followers the other replicas, on the leader only
  */

@@ -99,7 +99,7 @@ final class Leader {
         if (replica.getCommitIndex() < log.getLastIndex()) {
             commitByQuorum();
         }
-        replica.applyCommittedEntries();
+        replica.applyCommittedEntries(shard.leaderReplayBytes);
         if (!isAcquired && replica.getAppliedIndex() >= termStartIndex) {
             isAcquired = true;
             replica.stateMachine.onLeadershipAcquired(replica.getTerm());

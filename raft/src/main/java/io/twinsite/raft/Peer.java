@@ -182,7 +182,7 @@ final class Peer {
                         bootNonce,
                         sentSequence,
                         receivedSequence,
-                        shard.isLeadershipEligible(),
+                        shard.acceptsLeadership(),
                         offset,
                         isLastFragment)
                 .writeTo(headerWriter);

@@ -9,6 +9,9 @@ final class RaftContext {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1_000;
 
+    /** Unlike {@link ReadBackRate}, this does not fall under load: a replay would never overtake the new entries. */
+    private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
+
     final int nodeId;
     final long bootNonce;
     final RaftSettings settings;
@@ -24,6 +27,11 @@ final class RaftContext {
 
     final Budget cacheBytes;
     final Budget readBackBytes = new Budget(ReadBackRate.MAX_BYTES_PER_TICK);
+    final Budget followerReplayBytes = new Budget(REPLAY_BYTES_PER_TICK);
+
+    /** Separate from the followers' budget, because a leader serves nothing until its replay ends. */
+    final Budget leaderReplayBytes = new Budget(REPLAY_BYTES_PER_TICK);
+
     final Budget snapshotBytes;
     final Budget snapshotExports;
     final Budget snapshotImports;
@@ -33,6 +41,7 @@ final class RaftContext {
     private final NodeClock clock;
     private long lastTickMillis;
     private long nowMillis;
+    private long replayEndMillis;
     private long lastSnapshotId;
     private boolean isEligibleByHost = true;
 
@@ -79,6 +88,8 @@ final class RaftContext {
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
         readBackBytes.release(readBackRate.adjustBytesPerTick(elapsedMillis));
+        followerReplayBytes.release(REPLAY_BYTES_PER_TICK);
+        leaderReplayBytes.release(REPLAY_BYTES_PER_TICK);
         snapshotBytes.release(getSnapshotBytes(elapsedMillis));
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
@@ -93,6 +104,16 @@ final class RaftContext {
 
     boolean isLeadershipEligible() {
         return isEligibleByHost && !isDiskStalled();
+    }
+
+    /** A shard that is replaying its log keeps its leaderships, but takes more only if no other replica can. */
+    boolean acceptsLeadership() {
+        return isLeadershipEligible() && nowMillis >= replayEndMillis;
+    }
+
+    /** Notes that a group has more to replay, and tries again in the next tick. */
+    void recordReplay() {
+        replayEndMillis = nowMillis + settings.getRetryIntervalMillis();
     }
 
     void setEligibleByHost(boolean isEligible) {

@@ -382,7 +382,7 @@ final class RaftGroup implements ReplicatedLog {
             leader.onLogProgress();
             return;
         }
-        replica.applyCommittedEntries();
+        replica.applyCommittedEntries(shard.followerReplayBytes);
         boolean isReplayBehind = replica.hasApplicableEntries() && !shard.cacheBytes.isAvailable();
         replica.log.evictThrough(isReplayBehind ? replica.getCommitIndex() : replica.getAppliedIndex());
     }

@@ -174,10 +174,16 @@ final class Replica {
         return appliedIndex < Math.min(commitIndex, log.getDurableIndex());
     }
 
-    void applyCommittedEntries() {
+    /** Returns whether committed entries wait to be read back from the log, as they do after a restart. */
+    boolean isReplaying() {
+        return hasApplicableEntries() && !log.isCached(appliedIndex + 1);
+    }
+
+    void applyCommittedEntries(Budget replayBytes) {
         while (hasApplicableEntries()) {
-            LogEntry entry = log.tryReadEntry(appliedIndex + 1);
+            LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayBytes);
             if (entry == null) {
+                shard.recordReplay();
                 return;
             }
             appliedIndex++;

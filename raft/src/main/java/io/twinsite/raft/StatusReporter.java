@@ -41,7 +41,7 @@ final class StatusReporter {
 
     private static boolean isRecovering(RaftGroup group) {
         boolean isRebuilding = group.follower.getLeaderId() != 0 && !group.election.isLogComplete();
-        return isRebuilding || (group.recovery.isRecovering() && !group.isRemoved());
+        return isRebuilding || group.replica.isReplaying() || (group.recovery.isRecovering() && !group.isRemoved());
     }
 
     private static Role getRole(RaftGroup group) {

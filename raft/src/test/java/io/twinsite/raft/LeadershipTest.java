@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeadershipTest {
     private static final int GROUP_COUNT = 96;
     private static final long OBSERVATION_MILLIS = 10_000;
+    private static final int REPLAY_ENTRY_COUNT = 200_000;
 
     private final SimulatedCluster cluster =
             SimulatedCluster.startConverged(3, RaftSettings.createDefault(GROUP_COUNT));
@@ -153,6 +154,50 @@ class LeadershipTest {
     }
 
     @Test
+    void returnsLeadershipToRestartedNodeOnlyAfterItsReplay() {
+        SimulatedCluster replayCluster = startClusterWithUnflushedEntries(100);
+        SimulatedNode node = replayCluster.getNode(3);
+        node.killProcess();
+        replayCluster.waitUntil(() -> List.of(1, 2).contains(replayCluster.findLeaderId(2)));
+
+        node.startProcess();
+        replayCluster.waitUntil(() -> replayCluster.getStatus(node.nodeId, 2).role() == Role.LEADER);
+
+        assertThat(replayCluster.getStatus(node.nodeId, 2).appliedIndex()).isGreaterThan(REPLAY_ENTRY_COUNT);
+    }
+
+    @Test
+    void reportsReplicaAsRecoveringUntilItsReplayEnds() {
+        SimulatedCluster replayCluster = startClusterWithUnflushedEntries(100);
+        SimulatedNode node = replayCluster.getNode(3);
+        node.killProcess();
+        replayCluster.waitUntil(() -> List.of(1, 2).contains(replayCluster.findLeaderId(2)));
+
+        node.startProcess();
+        replayCluster.waitUntil(() -> replayCluster.getStatus(node.nodeId, 2).commitIndex() > REPLAY_ENTRY_COUNT);
+        replayCluster.waitUntil(() -> !replayCluster.getStatus(node.nodeId, 2).isRecovering());
+
+        assertThat(replayCluster.getStatus(node.nodeId, 2).appliedIndex()).isGreaterThan(REPLAY_ENTRY_COUNT);
+    }
+
+    @Test
+    void keepsReplayRateWhileTicksAreLate() {
+        SimulatedCluster replayCluster = startClusterWithUnflushedEntries(500);
+        SimulatedNode node = replayCluster.getNode(3);
+        node.killProcess();
+        node.startProcess();
+
+        int pauseCount = 0;
+        for (; replayCluster.getStatus(node.nodeId, 2).appliedIndex() < REPLAY_ENTRY_COUNT; pauseCount++) {
+            node.pauseProcess(26);
+            replayCluster.loop.advanceTime(27);
+        }
+
+        // The entries are charged about 120 MiB, which takes over 600 ticks at the minimum of ReadBackRate.
+        assertThat(pauseCount).isLessThan(200);
+    }
+
+    @Test
     void handsOverWhenDiskStalls() {
         cluster.getNode(1).minSyncMillis = 1_000_000;
         cluster.getNode(1).maxSyncMillis = 1_000_000;
@@ -187,6 +232,15 @@ class LeadershipTest {
         cluster.loop.advanceTime(cluster.settings.getStallTimeoutMillis());
         cluster.getNode(1).crashProcess();
         assertThat(waitUntilLedByOthers(1)).isLessThan(700);
+    }
+
+    /** Node 3 is the preferred leader of group 2, whose replay takes about 1.2 s. */
+    private static SimulatedCluster startClusterWithUnflushedEntries(int electionTimeoutMillis) {
+        var replayCluster = SimulatedCluster.startConverged(
+                3, new RaftSettings(3, electionTimeoutMillis, 4 << 20, 32 << 20, 256, 1, 10_000));
+        replayCluster.commitValues(2, REPLAY_ENTRY_COUNT);
+        replayCluster.waitUntilConverged();
+        return replayCluster;
     }
 
     private void pauseRepeatedly(int pauseCount) {

@@ -125,14 +125,21 @@ public final class SiteReplicas {
                 .flatMap(Optional::stream);
     }
 
-    private static boolean hasQuorumWithout(Replica leader, Set<Integer> nodes) {
+    private boolean hasQuorumWithout(Replica leader, Set<Integer> nodes) {
         Membership membership = leader.status().membership();
         Stream<Integer> followers = leader.status().followers().stream()
                 .filter(FollowerStatus::isCaughtUp)
                 .map(FollowerStatus::nodeId);
         long voterCount = Stream.concat(Stream.of(leader.node()), followers)
                 .filter(node -> membership.isVoter(node) && !nodes.contains(node))
+                .filter(node -> !isRecovering(node, leader.status().groupId()))
                 .count();
         return voterCount >= membership.getQuorumSize();
+    }
+
+    /** The leader knows how much of the log a follower holds, but not how much of it the follower has applied. */
+    private boolean isRecovering(int node, int partition) {
+        return getReplicas(partition).stream()
+                .anyMatch(replica -> replica.node() == node && replica.status().isRecovering());
     }
 }

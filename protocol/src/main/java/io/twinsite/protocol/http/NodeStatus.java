@@ -3,7 +3,7 @@ package io.twinsite.protocol.http;
 /**
  * The state of one node. If it is not {@code reachable}, {@code version} is empty and every number is 0.
  *
- * @param recoveringReplicaCount the replicas that neither vote nor answer until they have caught up
+ * @param recoveringReplicaCount the replicas that are still catching up or replaying their log
  * @param processCpuMillis user and system CPU time since the process started
  * @param linkSentBytes replication bytes sent to the other site since the process started
  * @param linkReceivedBytes replication bytes received from the other site since the process started
