@@ -164,11 +164,60 @@ so the replay with writes stopped has only an upper bound.
 one, and kept the site power losses in a run of their own. The run without them had no late write. An earlier run at c800f1a
 had a late write before its outage, with an older P4 checker; it was never explained, and has not recurred.
 
+## Release 0.1.0 against the write-back cache and the lower compiler priority
+
+2 x 3 machines, alternating, on freshly started nodes; measured from 40 to 70 s at `--concurrency 12288`.
+
+| Build | Writes/s per site | Write p99 | CPU per write |
+|---|--:|--:|--:|
+| 47866be | 84,000 / 74,000 / 74,000 | 389 / 754 / 721 ms | 81 / 84 / 85 µs |
+| 6cb136f, then 37ff2c5 twice | 97,000 / 91,000 / 84,000 | 416 / 506 / 602 ms | 67 / 68 / 73 µs |
+
+The earlier loss of a third did not recur, although C2 now falls to nice 6 after 20 s of its own CPU time. The changes were
+not measured apart. Both builds got slower over the series. One run of each left 2,500 to 2,900 writes indeterminate in
+its warm-up.
+
+## A restarted node led before it had replayed its log
+
+A rolling upgrade from 47866be to 6cb136f at 18,750 lost nothing, but 17 writes missed P4. When `west-1` got its
+leaderships back, up to 177 partitions stopped serving. They returned a few per second, the last after 32 s, and
+`ok-to-stop` had meanwhile allowed the next restart.
+
+The cause was found by reading the code; the applied indexes were not sampled. A restarted replica applies its log from the
+engine's last flush, and that replay shared the limit on a catch-up's read-back rate (49f1603, also in the release). An
+uncompiled node is saturated, so the limit falls to 192 KiB per tick, and once the entry cache is full the new entries must
+be read back too. Leadership transfers, `/ready` and `ok-to-stop` looked only at the log, which was complete. A new leader
+serves nothing until it has applied all of it.
+
+37ff2c5 gives the replay fixed budgets, one for led groups and one for the others. A replaying shard clears the eligibility
+bit in its frames, so that nothing is transferred to it, and its replicas count as recovering. It keeps the leaderships that
+it has: after a site's power loss every node replays, and handing them over would move them all to the first that finishes.
+The three parts were not measured apart, and each cell is one run on the same machines.
+
+| | 6cb136f | 37ff2c5 |
+|---|--:|--:|
+| Rolling upgrade: longest write | 10 s: timeout | 1.6 s |
+| Failed requests | 14,790 | 2,558 |
+| Writes that missed P4; longest delay | 17; 29 s | 0; 1.2 s |
+| Start until `/ready` | 11-22 s | 5-15 s |
+| Power loss of `west-1`: worst 10 s write p99 | 5.7 s | 0.4 s |
+| Writes that missed P4 | 2 | 0 |
+| Start until `/ready` | 16 s, before the replay had ended | 21 s |
+
+The run at 6cb136f also cut the power of `east-2`, with a worst p99 of 0.3 s.
+
+Of the 336 late writes after the power loss of `east`, 292 were replicated. Another 30 were local and took 10 to 13 s, which
+matches the extension of their locks. The last 14 were local, were sent in the first 2 s in which the nodes accepted
+requests, and took 14 to 34 s; they seem to have landed behind the *next* lock. Our guess, unconfirmed: each waited for a cold
+read on a node that did not lead yet, while the lock went to the node that did. `bench` times a write from when it was sent.
+
 ## Left open
 
 - Overload of one shard does not end while clients retry; see above. To try: a refusal without JSON, and reading no more
-  from a connection whose shard is full. Two changes came after these runs and have not run on separate machines: the limit
-  on a catch-up's read-back rate (49f1603), and a bounded send buffer with a longer backoff in the tools (e07df0c).
+  from a connection whose shard is full. The limit on a catch-up's read-back rate (49f1603) and the longer backoff in the
+  tools (e07df0c) have run on separate machines only with 2 x 3 nodes, where the overload ended once the node had returned.
+- The 14 local writes that landed 14 to 34 s late after a site's power loss are unexplained.
+- Full collections of 327 and 556 ms occurred at 78,000 on 2 x 3 nodes; the second moved about 180 leaderships.
 - Under that overload, nodes had full collections of 150 to 730 ms, beside an election timeout of 500 ms.
 - 48 nodes have not been saturated, or measured with a fixed client heap.
 - Freshly started nodes that get half their saturation rate without a ramp hold a few elections in the first 10 s, which
