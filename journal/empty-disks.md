@@ -90,3 +90,7 @@ term, and could not campaign. Nothing committed was lost.
 
 The rule rarely applies, so a variant that discards any superseded membership entry was run too. It truncated 48 times
 in 6,000 seeds of the Raft simulator and 9 times in 12,000 two-site seeds, and none failed.
+
+## A recovery that waited for an impossible election
+
+Seed 5080091 emptied two disks, a voter's and a learner's, while only the leader held that learner's promotion. Blocking is right: the promotion could have committed on the two lost disks. But the remaining follower still counted three voters, two of them available, and reported an election in progress, so `cluster recover` skipped the partition for good. The planner now ignores such a report if the most complete replica reports a lost majority.

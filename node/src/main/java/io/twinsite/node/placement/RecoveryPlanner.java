@@ -4,6 +4,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Plans the forced recovery of the partitions that wait for a node which did not report, or for data that no node has. */
@@ -28,14 +29,17 @@ public final class RecoveryPlanner {
         List<GroupStatus> statuses = replicas.getReplicas(partition).stream()
                 .map(SiteReplicas.Replica::status)
                 .toList();
-        if (replicas.findLeader(partition).isPresent()
-                || statuses.stream().anyMatch(status -> status.blockedCause() == BlockedCause.ELECTION_IN_PROGRESS)) {
+        Optional<GroupStatus> mostComplete =
+                replicas.findMostCompleteReplica(partition).map(SiteReplicas.Replica::status);
+        // If the longest log's voters have lost their majority, a shorter log needs its vote, and cannot get it.
+        boolean isElectionPossible = mostComplete.stream()
+                        .noneMatch(status -> status.blockedCause() == BlockedCause.MAJORITY_LOST)
+                && statuses.stream().anyMatch(status -> status.blockedCause() == BlockedCause.ELECTION_IN_PROGRESS);
+        if (replicas.findLeader(partition).isPresent() || isElectionPossible) {
             return false;
         }
         // A replica in another term than the most complete one may not have heard of a recovery yet.
-        long currentTerm = replicas.findMostCompleteReplica(partition)
-                .map(replica -> replica.status().term())
-                .orElse(0L);
+        long currentTerm = mostComplete.map(GroupStatus::term).orElse(0L);
         return statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
                 || statuses.stream()
                         .filter(status -> status.role() != GroupStatus.Role.LEARNER)

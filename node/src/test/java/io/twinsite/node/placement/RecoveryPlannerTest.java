@@ -41,6 +41,26 @@ final class RecoveryPlannerTest {
                 .containsExactly(3);
     }
 
+    // An uncommitted promotion of an empty replica gives the longest log a larger quorum than the others know of.
+    @Test
+    void ignoresElectionThatNeedsTheVoteOfLongerLogWithoutMajority() {
+        GroupStatus longest = createStatus(HISTORY_ID, 5, 12, BlockedCause.MAJORITY_LOST);
+        GroupStatus shorter = createStatus(HISTORY_ID, 5, 10, BlockedCause.ELECTION_IN_PROGRESS);
+        GroupStatus empty = createStatus(HISTORY_ID, 5, 0, BlockedCause.LOG_INCOMPLETE);
+
+        assertThat(planRecovery(shorter, longest, empty))
+                .extracting(PlacementOrder::node)
+                .containsExactly(2);
+    }
+
+    @Test
+    void awaitsElectionOfLongestLog() {
+        GroupStatus longest = createStatus(HISTORY_ID, 5, 12, BlockedCause.ELECTION_IN_PROGRESS);
+        GroupStatus shorter = createStatus(HISTORY_ID, 5, 10, BlockedCause.MAJORITY_LOST);
+
+        assertThat(planRecovery(shorter, longest, shorter)).isEmpty();
+    }
+
     /** Takes the statuses of nodes 1, 2 and so on. */
     private static List<PlacementOrder> planRecovery(GroupStatus... statuses) {
         var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
