@@ -66,9 +66,11 @@ Runs on a shared host differ more than most changes gain, so CPU effects were me
 | No uncommon traps | One pair: 5% more CPU | Dropped |
 | A longer allocation prefetch distance | One pair: 2% less CPU, inside the noise | Dropped |
 
+All kept changes, with the [limit on turns between polls](locks.md#draining), took the rate within the service level from 15,000–30,000 to 55,000 writes/s, and the worst window's p99 at 110,000 from 45–57 to 12–23 ms ([three alternating runs](../docs/performance.md#standard-workload)). The longer interval between flushes also lengthened a restart's replay, which exposed [a node that led before it had replayed](scaling.md#a-restarted-node-led-before-it-had-replayed-its-log).
+
 ## Why 110,000 writes/s is still missed
 
-The nodes are then about 90% busy, and a write waits for a shard thread four to six times. It would take about 30% less CPU per write, and no part of the profile is that large:
+The nodes are then about 85% busy, and a write waits for a shard thread four to six times. The service level held reliably at 70%, so we estimate that it takes 20% less CPU per write. No part of the profile can give that alone:
 
 | Part of a node's CPU time at 70,000 writes/s, from one profile that included the read-ahead | Share |
 |---|--:|
