@@ -103,3 +103,5 @@ snapshot. With that time counted, 5,000 seeds from 776000 also passed at eccb9c4
 | 4d361b1 | 4000000-4014999 | 0 |
 | 3842e04 | 4200000-4219999 | 5: in four, `Routing` checked a node that had just restarted; one was [a promotion that blocked a group](empty-disks.md#a-promotion-that-no-quorum-could-elect) |
 | 65af259 | 4400000-4419999 | 0 |
+| 37ff2c5 | 5000000-5099999 | 1: [a forced recovery waited for an impossible election](empty-disks.md#a-recovery-that-waited-for-an-impossible-election) |
+| cb2a883 | 5000000-5099999 | 0 |
