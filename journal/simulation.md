@@ -105,3 +105,4 @@ snapshot. With that time counted, 5,000 seeds from 776000 also passed at eccb9c4
 | 65af259 | 4400000-4419999 | 0 |
 | 37ff2c5 | 5000000-5099999 | 1: [a forced recovery waited for an impossible election](empty-disks.md#a-recovery-that-waited-for-an-impossible-election) |
 | cb2a883 | 5000000-5099999 | 0 |
+| cb2a883 | 6000000-6019999 | 0 |
