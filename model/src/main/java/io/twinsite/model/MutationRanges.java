@@ -23,20 +23,13 @@ public final class MutationRanges {
 
     private MutationRanges() {}
 
-    public static boolean isFull(int entryCount, long sizeBytes) {
-        return entryCount >= MAX_ENTRY_COUNT || sizeBytes >= MAX_BYTES;
-    }
-
     /** Reads from {@code firstSequence} until the range is full or reaches the log's {@code lastSequence}. */
     public static List<Mutation> readRange(LogReader log, long firstSequence, long lastSequence) {
-        var range = new ArrayList<Mutation>();
-        long rangeBytes = 0;
-        while (firstSequence + range.size() <= lastSequence && !isFull(range.size(), rangeBytes)) {
-            List<Mutation> page = log.readMutations(firstSequence + range.size(), PAGE_BYTES);
-            range.addAll(page);
-            rangeBytes += sumSizeBytes(page);
+        var reader = new RangeReader(log, firstSequence);
+        while (!reader.isComplete(lastSequence)) {
+            reader.readPage(PAGE_BYTES);
         }
-        return range;
+        return reader.getMutations();
     }
 
     /**

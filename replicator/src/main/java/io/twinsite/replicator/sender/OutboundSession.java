@@ -2,6 +2,7 @@ package io.twinsite.replicator.sender;
 
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.RangeReader;
 import io.twinsite.replicator.api.ChangeSource;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.wire.Message;
@@ -197,11 +198,12 @@ final class OutboundSession {
     }
 
     private int continueRange() {
-        RangeReader reader =
-                rangeReader != null && isReadingRange() ? rangeReader : new RangeReader(source, getNextSequence());
-        context.progressCount += Math.ceilDiv(reader.readPage(), STEPS_PER_RANGE_ENTRY);
-        rangeReader = reader.isComplete() ? null : reader;
-        return rangeReader == null ? sendRange(reader.closeRange()) : 0;
+        RangeReader reader = rangeReader != null && isReadingRange()
+                ? rangeReader
+                : new RangeReader(source::readMutations, getNextSequence());
+        context.progressCount += Math.ceilDiv(reader.readPage(Link.FRAME_BYTES), STEPS_PER_RANGE_ENTRY);
+        rangeReader = reader.isComplete(source.getLastSequence()) ? null : reader;
+        return rangeReader == null ? sendRange(BatchReader.closeBatch(source, reader.getMutations())) : 0;
     }
 
     // A range commits as a whole, which delays the target's local writes, so one that saves little is sent in batches.
