@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -73,21 +74,9 @@ final class CachedDocuments implements Documents {
         return slot == MISS ? backing.estimateSizeBytes(key) : slots.getDocumentBytes(firstSlot + slot);
     }
 
-    // A key takes a slot with two consecutive writes to it, so keys that are written once evict nothing.
     @Override
     public void putDocument(Document document) {
-        Key key = document.key();
-        int slot = getHomeSlot(key);
-        boolean isCached = findSlot(key) != MISS;
-        boolean isRepeated = hashes[2 * slot + 1] == key.hashCode();
-        hashes[2 * slot + 1] = key.hashCode();
-        if (!isCached && isRepeated) {
-            writeBack(1L << slot);
-        }
-        if (!((isCached || isRepeated) && tryWriteSlot(slot, document))) {
-            discardSlot(key);
-            backing.putDocument(document);
-        }
+        storeDocument(document, findSlot(document.key()) != MISS);
     }
 
     @Override
@@ -96,14 +85,17 @@ final class CachedDocuments implements Documents {
         if (slot == MISS) {
             backing.putMetadata(key, metadata);
         } else {
-            putDocument(new Document(
-                    key, metadata, slots.readDocument(firstSlot + slot).content()));
+            Content content = slots.readDocument(firstSlot + slot).content();
+            storeDocument(new Document(key, metadata, content), /* isCached= */ true);
         }
     }
 
     @Override
     public void removeDocument(Key key) {
-        discardSlot(key);
+        int slot = findSlot(key);
+        if (slot != MISS) {
+            discardSlot(slot);
+        }
         backing.removeDocument(key);
     }
 
@@ -144,6 +136,24 @@ final class CachedDocuments implements Documents {
         backing.clear();
     }
 
+    // A key takes a slot with two consecutive writes to it, so keys that are written once evict nothing.
+    private void storeDocument(Document document, boolean isCached) {
+        Key key = document.key();
+        int slot = getHomeSlot(key);
+        boolean isRepeated = hashes[2 * slot + 1] == key.hashCode();
+        hashes[2 * slot + 1] = key.hashCode();
+        if (!isCached && isRepeated) {
+            writeBack(1L << slot);
+        }
+        if ((isCached || isRepeated) && tryWriteSlot(slot, document)) {
+            return;
+        }
+        if (isCached) {
+            discardSlot(slot);
+        }
+        backing.putDocument(document);
+    }
+
     private int findSlot(Key key) {
         int slot = getHomeSlot(key);
         boolean isHit = (occupiedMask & 1L << slot) != 0
@@ -163,12 +173,9 @@ final class CachedDocuments implements Documents {
         return true;
     }
 
-    private void discardSlot(Key key) {
-        int slot = findSlot(key);
-        if (slot != MISS) {
-            occupiedMask &= ~(1L << slot);
-            dirtyMask &= ~(1L << slot);
-        }
+    private void discardSlot(int slot) {
+        occupiedMask &= ~(1L << slot);
+        dirtyMask &= ~(1L << slot);
     }
 
     private void writeBack(long slotMask) {
