@@ -156,9 +156,7 @@ class LeadershipTest {
     @Test
     void returnsLeadershipToRestartedNodeOnlyAfterItsReplay() {
         SimulatedCluster replayCluster = startClusterWithUnflushedEntries(100);
-        SimulatedNode node = replayCluster.getNode(3);
-        node.killProcess();
-        replayCluster.waitUntil(() -> List.of(1, 2).contains(replayCluster.findLeaderId(2)));
+        SimulatedNode node = killPreferredLeader(replayCluster);
 
         node.startProcess();
         replayCluster.waitUntil(() -> replayCluster.getStatus(node.nodeId, 2).role() == Role.LEADER);
@@ -169,9 +167,7 @@ class LeadershipTest {
     @Test
     void reportsReplicaAsRecoveringUntilItsReplayEnds() {
         SimulatedCluster replayCluster = startClusterWithUnflushedEntries(100);
-        SimulatedNode node = replayCluster.getNode(3);
-        node.killProcess();
-        replayCluster.waitUntil(() -> List.of(1, 2).contains(replayCluster.findLeaderId(2)));
+        SimulatedNode node = killPreferredLeader(replayCluster);
 
         node.startProcess();
         replayCluster.waitUntil(() -> replayCluster.getStatus(node.nodeId, 2).commitIndex() > REPLAY_ENTRY_COUNT);
@@ -241,6 +237,14 @@ class LeadershipTest {
         replayCluster.commitValues(2, REPLAY_ENTRY_COUNT);
         replayCluster.waitUntilConverged();
         return replayCluster;
+    }
+
+    /** Kills node 3, and returns it once another node leads group 2. */
+    private static SimulatedNode killPreferredLeader(SimulatedCluster replayCluster) {
+        SimulatedNode node = replayCluster.getNode(3);
+        node.killProcess();
+        replayCluster.waitUntil(() -> List.of(1, 2).contains(replayCluster.findLeaderId(2)));
+        return node;
     }
 
     private void pauseRepeatedly(int pauseCount) {

@@ -321,11 +321,9 @@ class FlowControlTest {
 
     @Test
     void readsFewScatteredLosersPerTurn() {
-        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        var sites = createElidingSitesWhereEastLoses();
         SlowStore source = sites.east.stores.getFirst();
         SlowStore target = sites.west.stores.getFirst();
-        sites.west.clockOffsetNanos = Duration.ofSeconds(10).toNanos();
-        target.controls = new StreamControls(true, StreamControls.UNLIMITED);
         sites.writeRandomKeys(sites.west, 100, 5, 10);
         bufferBacklog(sites, 8000, 200);
 
@@ -342,11 +340,9 @@ class FlowControlTest {
 
     @Test
     void readsFewBytesPerTurnIfLargeEntriesFollowLosers() {
-        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        var sites = createElidingSitesWhereEastLoses();
         SlowStore source = sites.east.stores.getFirst();
         SlowStore target = sites.west.stores.getFirst();
-        sites.west.clockOffsetNanos = Duration.ofSeconds(10).toNanos();
-        target.controls = new StreamControls(true, StreamControls.UNLIMITED);
         sites.writeRandomKeys(sites.west, 1, 1, 10);
         Content largeContent = sites.createEncodedContent(256 << 10);
         for (int index = 0; index < 100; index++) {
@@ -364,6 +360,14 @@ class FlowControlTest {
         assertThat(target.losers).hasSize(101);
         target.controls = StreamControls.DEFAULTS;
         sites.drainAndVerify();
+    }
+
+    /** West's clock is ahead and its stream is paused, so east's writes to west's keys lose there. */
+    private static SimulatedSites createElidingSitesWhereEastLoses() {
+        var sites = new SimulatedSites(1, ALWAYS_ELIDING, 1, 1);
+        sites.west.clockOffsetNanos = Duration.ofSeconds(10).toNanos();
+        sites.west.stores.getFirst().controls = new StreamControls(true, StreamControls.UNLIMITED);
+        return sites;
     }
 
     /** Gives east a backlog that is older than its latest rate sample. */
