@@ -1,13 +1,38 @@
 // The change feed is ordered and complete, across reconnections to any node.
-/** @import { Change, History } from "../history.js" */
-import { isWrite, SITES } from "../history.js";
-import { listChanges, listSuccesses } from "./key-history.js";
+/** @import { Change, Expiration, History } from "../history.js" */
+import { getPartition, isWrite, SITES } from "../history.js";
+import { listChanges, listSuccesses, mayBePurgedFromFeed, mayHaveEffect } from "./key-history.js";
 
 /** @type {(history: History) => {previous: Change, change: Change}[]} */
 const listConsecutiveChanges = (history) =>
-  SITES.map((site) => listChanges(history, site)).flatMap((changes) =>
-    changes.slice(1).map((change, index) => ({ previous: changes[index], change })),
-  );
+  SITES.map((site) => listChanges(history, site))
+    .flatMap((changes) => changes.slice(1).map((change, index) => ({ previous: changes[index], change })))
+    .filter(({ previous, change }) => previous.readIndex === change.readIndex);
+
+/**
+ * Returns whether a delete of the history's key is old enough for a purge, and can follow the expired cursor.
+ * @type {(history: History, expiration: Expiration) => boolean}
+ */
+const hasPurgeableDelete = (history, { site, partition, time }) =>
+  history.operations
+    .filter((operation) => operation.kind === "delete" && mayHaveEffect(operation))
+    .filter(({ key, start }) => getPartition(key) === partition && start < time - (history.retentionMillis ?? Infinity))
+    .some(
+      ({ version }) =>
+        !version ||
+        !listChanges(history, site).some(
+          (change) => !change.coalesced && change.time < time && change.version >= version,
+        ),
+    );
+
+/**
+ * A cursor may expire only at a site that is rebuilt or has lost data, or before a purgeable delete.
+ * @type {(history: History, keyHistories: History[]) => Expiration[]}
+ */
+export const findUnjustifiedExpirations = ({ expirations, rebuiltSite, dataLoss }, keyHistories) =>
+  expirations
+    .filter(({ site, time }) => site !== rebuiltSite && !(site === dataLoss?.site && time > dataLoss.time))
+    .filter((expiration) => !keyHistories.some((history) => hasPurgeableDelete(history, expiration)));
 
 /** @type {Record<string, import("./key-history.js").Check>} */
 export const CHANGE_FEED_CHECKS = {
@@ -30,8 +55,12 @@ export const CHANGE_FEED_CHECKS = {
       const changes = listChanges(history, site);
       return listSuccesses(history, site)
         .filter((operation) => isWrite(operation) || operation.kind === "import")
-        .filter(({ cas = "", kind }) => {
+        .filter((operation) => {
+          const { cas = "", kind } = operation;
           const change = changes.find((change) => change.cas >= cas);
+          if (change?.readIndex !== 0 && mayBePurgedFromFeed(history, site, operation)) {
+            return false;
+          }
           const expectedKind = kind === "delete" || kind === "import" ? kind : "put";
           return !change?.coalesced && !(change?.cas === cas && change.kind === expectedKind);
         });

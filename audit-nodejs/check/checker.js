@@ -1,6 +1,6 @@
 /** @import { Document, History } from "../history.js" */
 import { isDeepStrictEqual } from "node:util";
-import { CHANGE_FEED_CHECKS } from "./change-feed.js";
+import { CHANGE_FEED_CHECKS, findUnjustifiedExpirations } from "./change-feed.js";
 import { CONFLICT_CHECKS } from "./conflicts.js";
 import { CONVERGENCE_CHECKS } from "./convergence.js";
 import { splitByKey } from "./key-history.js";
@@ -24,6 +24,10 @@ export function checkHistory(history) {
   const failedProbes = history.probes.filter(({ expected, actual }) => !new RegExp(expected).test(actual));
   return [
     ...failedProbes.map(({ name, ...evidence }) => ({ promise: name, evidence })),
+    ...findUnjustifiedExpirations(history, keyHistories).map((evidence) => ({
+      promise: "Feed: a cursor expires only after a purge or a recovery",
+      evidence,
+    })),
     ...Object.entries(CHECKS).flatMap(([promise, findViolations]) =>
       keyHistories.flatMap(findViolations).map((evidence) => ({ promise, evidence })),
     ),

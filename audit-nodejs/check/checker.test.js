@@ -2,7 +2,7 @@
 /** @import { Change, History, Operation, Site } from "../history.js" */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createHistory, formatVersion, LOCKED_CAS, padDecimal } from "../history.js";
+import { createHistory, getPartition, formatVersion, LOCKED_CAS, padDecimal } from "../history.js";
 import { checkHistory, CHECKS, findChangedDocuments } from "./checker.js";
 
 const key = "pallet-7";
@@ -33,6 +33,7 @@ const createChange = (site, timestamp) => ({
   kind: "put",
   coalesced: false,
   time: 100,
+  readIndex: 0,
   ...createState(timestamp),
 });
 
@@ -127,6 +128,36 @@ for (const promise of ["probe", ...Object.keys(CHECKS)]) {
     assert.ok(checkHistory(fixture.history).some((violation) => violation.promise === promise));
   });
 }
+
+test("accepts an expired cursor only after a recovery or before a purgeable delete", () => {
+  const { history, operations } = createFixture();
+  history.expirations.push({ site: "west", partition: getPartition(key), time: 200 });
+  /** @param {Partial<History>} fields */
+  const isReported = (fields) =>
+    checkHistory({ ...history, ...fields }).some(({ promise }) => promise.startsWith("Feed: a cursor expires"));
+
+  assert.equal(isReported({ retentionMillis: 10 }), true);
+  assert.equal(isReported({ rebuiltSite: "east" }), true);
+  assert.equal(isReported({ rebuiltSite: "west" }), false);
+  operations.push(createOperation("delete", 70, createState(5)));
+  assert.equal(isReported({}), true);
+  assert.equal(isReported({ retentionMillis: 150 }), true);
+  assert.equal(isReported({ retentionMillis: 10 }), false);
+  history.changes.push({ ...createChange("west", 5), kind: "delete" });
+  assert.equal(isReported({ retentionMillis: 10 }), true);
+});
+
+test("excuses a change that the feed omits only after its cursor expired", () => {
+  const { history, operations } = createFixture();
+  history.retentionMillis = 10;
+  operations.push(createOperation("delete", 70, createState(5)));
+  const isReported = () =>
+    checkHistory(history).some(({ promise }) => promise === "Feed: every acknowledged change appears with its kind");
+
+  assert.equal(isReported(), true);
+  history.expirations.push({ site: "east", partition: getPartition(key), time: 200 });
+  assert.equal(isReported(), false);
+});
 
 test("excuses a lost write only if its own site lost data afterwards", () => {
   const { history, operations } = createFixture();

@@ -7,6 +7,7 @@ import {
   isLostToHolder,
   listAcknowledgedWrites,
   listChanges,
+  mayBePurgedFromFeed,
   listObservations,
   mayHaveEffect,
 } from "./key-history.js";
@@ -31,11 +32,15 @@ export const CONFLICT_CHECKS = {
   // The other site's feed first reaches the write's version with the write itself, or with a successor from the same
   // site (rule 9). If one of its own writes gets there first, the write lost. A coalesced line proves neither.
   "P1: a write is applied at the other site or recorded": (history) =>
-    listAcknowledgedWrites(history).filter(({ site, version, start }) => {
+    listAcknowledgedWrites(history).filter((write) => {
+      const { site, version, start } = write;
       if (!version || start < (history.dataLoss?.time ?? 0) || isRecorded(history, version)) {
         return false;
       }
       const change = listChanges(history, getOtherSite(site)).find((change) => change.version >= version);
+      if (change?.readIndex !== 0 && mayBePurgedFromFeed(history, getOtherSite(site), write)) {
+        return false;
+      }
       return !change || (!change.coalesced && getOrigin(change.version) !== site);
     }),
 

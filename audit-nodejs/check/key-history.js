@@ -1,17 +1,24 @@
 // Splits a history by key, and derives the facts that several checks need.
 /** @import { Change, Conflict, History, Operation, Site } from "../history.js" */
-import { createHistory, isWrite, LOCKED_CAS, parseVersion } from "../history.js";
+import { createHistory, getPartition, isWrite, LOCKED_CAS, parseVersion } from "../history.js";
 
 /** @typedef {(history: History) => unknown[]} Check Takes one key's history, and returns the evidence of each violation. */
 
 /** @param {History} history */
 export function splitByKey(history) {
-  const { faults, dataLoss, rebuiltSite } = history;
+  const { faults, dataLoss, rebuiltSite, expirations, retentionMillis } = history;
   /** @type {Map<string, History>} */
   const histories = new Map();
   for (const field of /** @type {const} */ (["operations", "changes", "verdicts", "conflicts", "documents"])) {
     for (const item of history[field]) {
-      const keyHistory = histories.get(item.key) ?? { ...createHistory(), faults, dataLoss, rebuiltSite };
+      const keyHistory = histories.get(item.key) ?? {
+        ...createHistory(),
+        faults,
+        dataLoss,
+        rebuiltSite,
+        expirations,
+        retentionMillis,
+      };
       histories.set(item.key, keyHistory);
       /** @type {unknown[]} */ (keyHistory[field]).push(item);
     }
@@ -111,6 +118,16 @@ export const mayBeDeleted = ({ operations }, minimumVersion, time) =>
   operations
     .filter((operation) => operation.kind === "delete" && mayHaveEffect(operation) && operation.start < time)
     .some(({ version }) => !version || version >= minimumVersion);
+
+/**
+ * Returns whether the feed of `site` announced that it may omit `write`: its cursor expired after a delete that can have
+ * replaced the write, and whose tombstone can have been purged.
+ * @type {(history: History, site: Site, write: Operation) => boolean}
+ */
+export const mayBePurgedFromFeed = (history, site, { key, version = "", start }) =>
+  history.expirations
+    .filter((expiration) => expiration.site === site && expiration.partition === getPartition(key))
+    .some(({ time }) => start < time && mayBeDeleted(history, version, time - (history.retentionMillis ?? Infinity)));
 
 /** @param {(string | undefined)[]} values Versions or CAS values. The result is "" if there is none. */
 export function findMaximum(values) {

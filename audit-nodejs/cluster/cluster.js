@@ -9,7 +9,6 @@ import { promisify } from "node:util";
 import { HttpClient } from "../record/http-client.js";
 
 export const LAUNCHER = fileURLToPath(new URL("../../bin/twinsite", import.meta.url));
-export const PARTITION_COUNT = 64;
 export const HEAP_MEBIBYTES = 768;
 // Six nodes share one host: less compilation and a longer election timeout prevent elections without a fault.
 export const JVM_OPTION = "-XX:TieredStopAtLevel=1";

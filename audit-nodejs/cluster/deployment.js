@@ -4,7 +4,8 @@ import { once } from "node:events";
 import { open, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { SITES } from "../history.js";
-import { Cluster, HEAP_MEBIBYTES, JVM_OPTION, LAUNCHER, listNodeNames, PARTITION_COUNT, TUNING } from "./cluster.js";
+import { PARTITION_COUNT } from "../history.js";
+import { Cluster, HEAP_MEBIBYTES, JVM_OPTION, LAUNCHER, listNodeNames, TUNING } from "./cluster.js";
 
 const NODE_NAMES = SITES.flatMap(listNodeNames);
 const PORTS_PER_NODE = 3;

@@ -1,4 +1,5 @@
-import { Cluster, HEAP_MEBIBYTES, JVM_OPTION, PARTITION_COUNT, TUNING } from "./cluster.js";
+import { PARTITION_COUNT } from "../history.js";
+import { Cluster, HEAP_MEBIBYTES, JVM_OPTION, TUNING } from "./cluster.js";
 
 /** A cluster made by `twinsite up`, which has the link emulator and accepts the fault commands. */
 export class LocalCluster extends Cluster {

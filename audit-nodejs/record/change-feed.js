@@ -1,4 +1,4 @@
-/** @import { Change, Site } from "../history.js" */
+/** @import { Change, Expiration, Site } from "../history.js" */
 /** @import { HttpClient } from "./http-client.js" */
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -7,21 +7,28 @@ import { formatVersion, padDecimal } from "../history.js";
 const HEARTBEAT_TIMEOUT_MILLIS = 3_000;
 const RECONNECT_DELAY_MILLIS = 200;
 
-/** Follows one site's change feed from its beginning, and resumes at a random node after each failure. */
+/**
+ * Follows one site's change feed from its beginning, and resumes at a random node after each failure. It reads a
+ * partition from the beginning again if its cursor has expired.
+ */
 export class ChangeFeed {
   /** @type {Map<number, string>} */
   #cursors = new Map();
+  /** @type {Map<number, number>} */
+  #readIndexes = new Map();
   #controller = new AbortController();
 
   /**
    * @param {Site} site
    * @param {HttpClient} client
    * @param {(change: Change) => void} onChange
+   * @param {(expiration: Expiration) => void} onExpiration
    */
-  constructor(site, client, onChange) {
+  constructor(site, client, onChange, onExpiration) {
     this.site = site;
     this.client = client;
     this.onChange = onChange;
+    this.onExpiration = onExpiration;
     this.completion = this.#followChanges();
   }
 
@@ -31,8 +38,11 @@ export class ChangeFeed {
   }
 
   /** Reads the changes that remain after `close`. */
-  readRemainder() {
-    return this.#readChanges("follow=false", {});
+  async readRemainder() {
+    // No write happens any more, so a read from the beginning cannot expire.
+    if (!(await this.#readChanges("follow=false", {})) && !(await this.#readChanges("follow=false", {}))) {
+      throw new Error(`a cursor expired twice after convergence: site=${this.site}`);
+    }
   }
 
   async #followChanges() {
@@ -46,18 +56,37 @@ export class ChangeFeed {
   /**
    * @param {string} query
    * @param {import("./http-client.js").Options} options
+   * @returns {Promise<boolean>} False if a cursor has expired.
    */
   async #readChanges(query, options) {
     const cursors = [...this.#cursors.values()].join(",");
     const path = `/v1/changes?${query}${cursors && `&cursor=${cursors}`}`;
     const response = await this.client.openResponse("GET", path, options);
     for await (const line of createInterface({ input: response })) {
+      if (response.statusCode === 410) {
+        this.#discardExpiredPartitions(line);
+        return false;
+      }
       if (response.statusCode !== 200) {
         throw new Error(`change feed was refused: site=${this.site}, response=${line}`);
       }
       if (line) {
         this.#recordLine(line);
       }
+    }
+    return true;
+  }
+
+  /** @param {string} line */
+  #discardExpiredPartitions(line) {
+    const { code, partitions } = JSON.parse(line);
+    if (code !== "cursor_expired" || !partitions?.length) {
+      throw new Error(`status 410 must name the expired partitions: site=${this.site}, response=${line}`);
+    }
+    for (const partition of partitions) {
+      this.#cursors.delete(partition);
+      this.#readIndexes.set(partition, (this.#readIndexes.get(partition) ?? 0) + 1);
+      this.onExpiration({ site: this.site, partition, time: performance.now() });
     }
   }
 
@@ -74,6 +103,7 @@ export class ChangeFeed {
       cas: padDecimal(cas),
       coalesced,
       time,
+      readIndex: this.#readIndexes.get(partition) ?? 0,
     });
   }
 }

@@ -40,6 +40,7 @@ export class Recorder {
       site,
       http,
       (change) => change.key.startsWith(keyPrefix) && history.changes.push(change),
+      (expiration) => history.expirations.push(expiration),
     );
     this.#feeds.set(site, feed);
     this.#workloads.set(site, new Workload({ site, http, sdk, history, keyPrefix, random }));

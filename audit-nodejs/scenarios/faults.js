@@ -119,6 +119,7 @@ export async function resumeNodes(recorder) {
  */
 export async function purgeTombstones(recorder) {
   const { cluster, random } = recorder;
+  recorder.history.retentionMillis = TOMBSTONE_RETENTION_MILLIS;
   const restart = cluster
     .runCommand("down")
     .then(() => cluster.runCommand(`up --detach --set tombstone_retention=${TOMBSTONE_RETENTION_MILLIS}ms`));

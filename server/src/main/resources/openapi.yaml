@@ -249,7 +249,7 @@ paths:
           in: query
           description: >-
             A comma-separated list of each partition's last cursor. Other partitions start at their beginning, or at
-            their end if the list contains now.
+            their end if the list contains now. P.0 is the beginning of partition P.
           schema: { type: string }
         - { name: follow, in: query, schema: { type: boolean, default: false } }
         - name: heartbeat
@@ -260,6 +260,12 @@ paths:
         "200":
           description: JSON Lines.
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/Change" } } }
+        "410":
+          description: >-
+            cursor_expired: a purge of tombstones or a recovery removed changes after the cursors of the listed
+            partitions. Discard the copy of those partitions and read them from the beginning. An open response is
+            truncated instead, and the next request gets this answer.
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/status:
@@ -776,6 +782,7 @@ components:
             - invalid_state
             - purged
             - not_retained
+            - cursor_expired
             - precondition_failed
             - too_large
             - locked
@@ -785,6 +792,10 @@ components:
             - ambiguous
             - internal_error
         detail: { type: string }
+        partitions:
+          type: array
+          items: { type: integer }
+          description: Only with cursor_expired. The partitions to read from the beginning.
     PurgeResult:
       type: object
       properties:

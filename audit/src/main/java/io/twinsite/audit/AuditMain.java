@@ -17,15 +17,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts a temporary cluster, audits it, and keeps its directory only if a check fails. */
 public final class AuditMain {
     private static final String USAGE = "usage: audit SEED NODE_FAULT_SECONDS [OPTION of `twinsite up`]...";
+    private static final int DEFAULT_PARTITION_COUNT = 1024;
+    private static final Duration DEFAULT_TOMBSTONE_RETENTION = Duration.ofDays(3);
 
     private AuditMain() {}
 
@@ -44,8 +48,11 @@ public final class AuditMain {
                 Stream.concat(Stream.of("up", "--detach"), Stream.of(arguments).skip(2))
                         .toArray(String[]::new));
 
-        Findings findings =
-                auditCluster(cluster, Long.parseLong(arguments[0]), Duration.ofSeconds(Long.parseLong(arguments[1])));
+        Findings findings = auditCluster(
+                cluster,
+                Long.parseLong(arguments[0]),
+                Duration.ofSeconds(Long.parseLong(arguments[1])),
+                String.join(" ", arguments));
         System.out.print(findings.formatReport());
         System.out.println("Failed checks: " + findings.getFailedChecks().size());
         if (!findings.getFailedChecks().isEmpty()) {
@@ -56,11 +63,12 @@ public final class AuditMain {
         Directories.deleteTree(cluster.directory());
     }
 
-    private static Findings auditCluster(LocalCluster cluster, long seed, Duration nodeFaultDuration)
+    private static Findings auditCluster(LocalCluster cluster, long seed, Duration nodeFaultDuration, String options)
             throws IOException {
         var findings = new Findings();
         try (var recorder = new Recorder(cluster)) {
-            History history = new FaultRun(cluster, recorder, findings, seed).recordHistory(nodeFaultDuration);
+            History history = new FaultRun(cluster, recorder, findings, seed)
+                    .recordHistory(nodeFaultDuration, parsePartitionCount(options), parseTombstoneRetention(options));
             Json.MAPPER.writeValue(cluster.directory().resolve("history.json").toFile(), history);
             System.out.printf(
                     "%d operations, %d feed lines, %d conflict records; writes: %s%n",
@@ -76,6 +84,27 @@ public final class AuditMain {
             findings.recordCase("Audit completes", false, e, List.of(e.getStackTrace()));
         }
         return findings;
+    }
+
+    private static int parsePartitionCount(String options) {
+        var matcher = Pattern.compile(".*--partitions[ =](\\d+)").matcher(options);
+        return matcher.find() ? Integer.parseInt(matcher.group(1)) : DEFAULT_PARTITION_COUNT;
+    }
+
+    private static Duration parseTombstoneRetention(String options) {
+        var matcher =
+                Pattern.compile(".*tombstone_retention=(\\d+)(ms|s|m|h|d)").matcher(options);
+        if (!matcher.find()) {
+            return DEFAULT_TOMBSTONE_RETENTION;
+        }
+        ChronoUnit unit = switch (matcher.group(2)) {
+            case "ms" -> ChronoUnit.MILLIS;
+            case "s" -> ChronoUnit.SECONDS;
+            case "m" -> ChronoUnit.MINUTES;
+            case "h" -> ChronoUnit.HOURS;
+            default -> ChronoUnit.DAYS;
+        };
+        return Duration.of(Long.parseLong(matcher.group(1)), unit);
     }
 
     private static Map<Outcome, Long> countWriteOutcomes(History history) {

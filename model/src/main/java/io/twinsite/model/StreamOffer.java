@@ -14,6 +14,11 @@ public record StreamOffer(
     /** The ID of a stream that was never replaced. */
     public static final long INITIAL_STREAM_ID = 0;
 
+    /** Returns the high half of a stream or branch ID, which rises with each replacement. */
+    public static long getGeneration(long id) {
+        return id >>> Integer.SIZE;
+    }
+
     public static StreamOffer readFrom(ByteReader reader) {
         return new StreamOffer(
                 reader.readVarLong(),

@@ -39,6 +39,7 @@ class SimulationTest {
                         "store.streams_replaced",
                         "store.tombstones_purged",
                         "stream.dictionaries",
+                        "feed.expired_cursors",
                         "verdict.applied_through_successor",
                         "verdict.body_discarded",
                         "verdict.timestamp_tie");

@@ -86,13 +86,15 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     @Override
-    public long getChangeSequence() {
-        return header.getValue(HeaderField.CHANGE_SEQUENCE);
+    public ChangeCursor getEndCursor() {
+        return ChangeCursor.ofSequence(header.getValue(HeaderField.CHANGE_SEQUENCE))
+                .withStreamId(header.getValue(HeaderField.OUTBOUND_STREAM_ID));
     }
 
     @Override
     public ChangePage readChanges(ChangeCursor cursor, int limit) {
-        return state.getChangeFeed().readChanges(cursor, clampLimit(limit));
+        return state.getChangeFeed()
+                .readChanges(cursor, clampLimit(limit), header.getValue(HeaderField.OUTBOUND_STREAM_ID));
     }
 
     @Override
@@ -136,7 +138,7 @@ final class ReplicaQueries implements PartitionQueries {
                 header.getValue(HeaderField.LAST_SEQUENCE),
                 header.getValue(HeaderField.TRIMMED_SEQUENCE),
                 header.getValue(HeaderField.CHECKPOINT),
-                getChangeSequence(),
+                header.getValue(HeaderField.CHANGE_SEQUENCE),
                 header.getValue(HeaderField.MISSING_BODY_COUNT),
                 RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE)));
     }

@@ -41,7 +41,12 @@ record ConvergenceCheck(History history, SiteView local, SiteView peer, Findings
     }
 
     private void checkFeed(Operation read, SiteView view) {
-        Optional<Change> last = view.changes.reversed().stream().findFirst();
+        int partition = history.feedSettings().getPartition(read.request().key());
+        long lastReadIndex = history.feedExpirations().stream()
+                .filter(expiration -> expiration.site() == view.site && expiration.partition() == partition)
+                .count();
+        Optional<Change> last =
+                view.changes.reversed().stream().findFirst().filter(change -> change.readIndex() == lastReadIndex);
         boolean live = last.filter(change -> change.kind() != Kind.DELETE).isPresent();
         Version version = read.response().version();
         findings.recordCase(

@@ -2,10 +2,12 @@ package io.twinsite.audit.check;
 
 import io.twinsite.audit.history.Change;
 import io.twinsite.audit.history.Conflict;
+import io.twinsite.audit.history.FeedExpiration;
 import io.twinsite.audit.history.History;
 import io.twinsite.audit.history.Site;
 import io.twinsite.audit.history.Version;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,6 +22,7 @@ public final class HistoryChecker {
         var changes = history.changes().stream().collect(Collectors.groupingBy(Change::key));
         var conflicts = history.conflicts().stream().collect(Collectors.groupingBy(Conflict::key));
         var skippedWrites = new ArrayList<Version>();
+        var justifiedExpirations = new HashSet<FeedExpiration>();
         Stream.of(operations, changes, conflicts)
                 .flatMap(byKey -> byKey.keySet().stream())
                 .distinct()
@@ -27,6 +30,8 @@ public final class HistoryChecker {
                     var keyHistory = new History(
                             operations.getOrDefault(key, List.of()),
                             changes.getOrDefault(key, List.of()),
+                            history.feedExpirations(),
+                            history.feedSettings(),
                             conflicts.getOrDefault(key, List.of()),
                             history.omittedBodyCounts(),
                             history.nodeFaultsStartNanos(),
@@ -35,7 +40,17 @@ public final class HistoryChecker {
                     var west = new SiteView(keyHistory, Site.WEST);
                     checkSite(keyHistory, east, west, skippedWrites, findings);
                     checkSite(keyHistory, west, east, skippedWrites, findings);
+                    history.feedExpirations().stream()
+                            .filter(expiration ->
+                                    new ExpirationCheck(keyHistory, east, west).isJustified(key, expiration)
+                                            || new ExpirationCheck(keyHistory, west, east).isJustified(key, expiration))
+                            .forEach(justifiedExpirations::add);
                 });
+        history.feedExpirations()
+                .forEach(expiration -> findings.recordCase(
+                        "Feed cursor expires only before a purgeable delete",
+                        justifiedExpirations.contains(expiration),
+                        expiration));
         history.omittedBodyCounts().forEach((site, omittedCount) -> {
             var writes =
                     skippedWrites.stream().filter(write -> write.site() == site).toList();

@@ -68,6 +68,10 @@ record OrderCheck(SiteView local, Findings findings) {
     }
 
     private void checkSuccessiveChanges(Change previous, Change change) {
+        if (previous.readIndex() != change.readIndex()) {
+            // A read from the beginning may repeat every change.
+            return;
+        }
         findings.recordCase(
                 "Feed is in order",
                 change.cas() >= previous.cas() && !previous.version().isAbove(change.version()),

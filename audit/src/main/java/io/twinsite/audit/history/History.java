@@ -13,6 +13,8 @@ import java.util.Map;
 public record History(
         List<Operation> operations,
         List<Change> changes,
+        List<FeedExpiration> feedExpirations,
+        FeedSettings feedSettings,
         List<Conflict> conflicts,
         Map<Site, Long> omittedBodyCounts,
         long nodeFaultsStartNanos,

@@ -4,6 +4,7 @@ import io.twinsite.audit.check.Findings;
 import io.twinsite.audit.client.LocalCluster;
 import io.twinsite.audit.client.LocalCluster.CommandResult;
 import io.twinsite.audit.history.Change;
+import io.twinsite.audit.history.FeedSettings;
 import io.twinsite.audit.history.History;
 import io.twinsite.audit.history.Site;
 import java.time.Duration;
@@ -34,7 +35,7 @@ public final class FaultRun {
         random = new SplittableRandom(seed);
     }
 
-    public History recordHistory(Duration nodeFaultDuration) {
+    public History recordHistory(Duration nodeFaultDuration, int partitionCount, Duration tombstoneRetention) {
         long nodeFaultsStartNanos = recorder.getNanos() + LINK_ONLY_DURATION.toNanos();
         var faults = startFaults(nodeFaultsStartNanos + nodeFaultDuration.toNanos());
         BooleanSupplier running = () -> !faults.isDone();
@@ -67,6 +68,14 @@ public final class FaultRun {
         return new History(
                 recorder.getOperations(),
                 changes,
+                followers.stream()
+                        .flatMap(follower -> follower.getExpirations().stream())
+                        .toList(),
+                new FeedSettings(
+                        partitionCount,
+                        tombstoneRetention
+                                .minus(NodeFaults.MAX_CLOCK_DIFFERENCE)
+                                .toNanos()),
                 finalState.readConflicts(),
                 omittedBodyCounts,
                 nodeFaultsStartNanos,

@@ -3,6 +3,7 @@ package io.twinsite.audit.run;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinsite.audit.client.Json;
 import io.twinsite.audit.history.Change;
+import io.twinsite.audit.history.FeedExpiration;
 import io.twinsite.audit.history.Request.Kind;
 import io.twinsite.audit.history.Site;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Follows a site's change feed, and resumes from its cursors at a random node whenever a response ends. */
+/** Follows a site's change feed, and resumes from its cursors at a random node whenever a response ends. It reads a partition from the beginning again if its cursor has expired. */
 final class FeedFollower {
     private static final long RETRY_MILLIS = 200;
 
@@ -24,6 +25,8 @@ final class FeedFollower {
     private final Recorder recorder;
     private final Map<Integer, Change> lastChanges = new HashMap<>();
     private final List<Change> changes = new ArrayList<>();
+    private final List<FeedExpiration> expirations = new ArrayList<>();
+    private final Map<Integer, Integer> readIndexes = new HashMap<>();
     private long segmentCount;
 
     FeedFollower(Site site, Recorder recorder) {
@@ -43,17 +46,30 @@ final class FeedFollower {
 
     /** Reads the rest of the feed and returns all changes. Call it after {@link #followWhile} has returned. */
     List<Change> readToEnd() {
-        readResponse("follow=false", () -> true);
+        // No write happens any more, so a read from the beginning cannot expire.
+        boolean hasExpired = !readResponse("follow=false", () -> true);
+        if (hasExpired && !readResponse("follow=false", () -> true)) {
+            throw new IllegalStateException("a cursor expired twice after convergence: " + expirations.getLast());
+        }
         return changes;
     }
 
-    private void readResponse(String query, BooleanSupplier running) {
+    List<FeedExpiration> getExpirations() {
+        return expirations;
+    }
+
+    /** Returns false if a cursor has expired. */
+    private boolean readResponse(String query, BooleanSupplier running) {
         String cursors = lastChanges.values().stream().map(Change::cursor).collect(Collectors.joining(","));
         var response = recorder.getApi(site)
                 .sendGet(
                         "/v1/changes?" + query + (cursors.isEmpty() ? "" : "&cursor=" + cursors),
                         BodyHandlers.ofLines());
         try (Stream<String> lines = response.body()) {
+            if (response.statusCode() == 410) {
+                discardExpiredPartitions(Json.parseTree(lines.collect(Collectors.joining())));
+                return false;
+            }
             if (response.statusCode() != 200) {
                 throw new UncheckedIOException(new IOException("feed request failed: body=" + lines.toList()));
             }
@@ -61,6 +77,22 @@ final class FeedFollower {
                     .filter(line -> !line.isBlank())
                     .map(Json::parseTree)
                     .forEach(this::recordChange);
+            return true;
+        }
+    }
+
+    private void discardExpiredPartitions(JsonNode problem) {
+        if (!problem.path("code").asText().equals("cursor_expired")
+                || problem.path("partitions").isEmpty()) {
+            throw new IllegalStateException("status 410 must name the expired partitions: problem=" + problem);
+        }
+        recorder.logEvent("feed cursors expired at %s: %s".formatted(site, problem.path("partitions")));
+        for (JsonNode element : problem.path("partitions")) {
+            int partition = element.asInt();
+            Change lastChange = lastChanges.remove(partition);
+            expirations.add(new FeedExpiration(
+                    site, partition, lastChange == null ? "" : lastChange.cursor(), recorder.getNanos()));
+            readIndexes.merge(partition, 1, Integer::sum);
         }
     }
 
@@ -81,7 +113,8 @@ final class FeedFollower {
                 Json.parseVersion(line),
                 Json.parseUnsigned(line.path("cas")),
                 segment,
-                cursor);
+                cursor,
+                readIndexes.getOrDefault(partition, 0));
         lastChanges.put(partition, change);
         changes.add(change);
     }

@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 final class NodeFaults {
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    /** The range of {@link #CLOCK_OFFSETS}. */
+    static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(10).plusSeconds(90);
+
     private static final List<String> CLOCK_OFFSETS = List.of("-10m", "-90s", "-3s", "3s", "90s");
 
     private final LocalCluster cluster;

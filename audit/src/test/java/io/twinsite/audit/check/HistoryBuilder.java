@@ -2,6 +2,8 @@ package io.twinsite.audit.check;
 
 import io.twinsite.audit.history.Change;
 import io.twinsite.audit.history.Conflict;
+import io.twinsite.audit.history.FeedExpiration;
+import io.twinsite.audit.history.FeedSettings;
 import io.twinsite.audit.history.History;
 import io.twinsite.audit.history.Operation;
 import io.twinsite.audit.history.Request;
@@ -20,12 +22,15 @@ import java.util.Set;
 
 /** Builds the history of one key. Each operation starts after the previous one has ended. */
 final class HistoryBuilder {
+    static final Duration RETENTION = Duration.ofSeconds(1);
+
     private static final String KEY = "pallet";
 
     private final List<Operation> operations = new ArrayList<>();
     private final List<Change> changes = new ArrayList<>();
     private final List<Conflict> conflicts = new ArrayList<>();
     private final Map<Site, Long> omittedBodyCounts = new EnumMap<>(Map.of(Site.EAST, 0L, Site.WEST, 0L));
+    private final List<FeedExpiration> expirations = new ArrayList<>();
     private long nowNanos;
     private long nodeFaultsStartNanos = Long.MAX_VALUE;
     private long convergedNanos = Long.MAX_VALUE;
@@ -74,8 +79,24 @@ final class HistoryBuilder {
     }
 
     HistoryBuilder addChange(Site site, Kind kind, Version version) {
-        changes.add(new Change(site, KEY, kind, version, version.timestamp(), 0, ""));
+        changes.add(new Change(
+                site, KEY, kind, version, version.timestamp(), 0, "0." + version.timestamp(), (int) expirations.stream()
+                        .filter(expiration -> expiration.site() == site)
+                        .count()));
         return this;
+    }
+
+    /** Refuses the cursor of the line that showed {@code lastVersion}, after {@code delay}. */
+    HistoryBuilder expireCursor(Site site, Version lastVersion, Duration delay) {
+        nowNanos += delay.toNanos();
+        expirations.add(new FeedExpiration(site, 0, "0." + lastVersion.timestamp(), nowNanos));
+        return this;
+    }
+
+    HistoryBuilder addFinalReadsOfAbsentKey() {
+        convergedNanos = nowNanos;
+        var response = new Response(Outcome.NOT_FOUND, "");
+        return addRead(Site.EAST, response).addRead(Site.WEST, response);
     }
 
     HistoryBuilder addConflict(Site lostAt, Version loser, Version winner) {
@@ -101,7 +122,15 @@ final class HistoryBuilder {
     Set<String> findFailedChecks() {
         var findings = new Findings();
         HistoryChecker.checkHistory(
-                new History(operations, changes, conflicts, omittedBodyCounts, nodeFaultsStartNanos, convergedNanos),
+                new History(
+                        operations,
+                        changes,
+                        expirations,
+                        new FeedSettings(1, RETENTION.toNanos()),
+                        conflicts,
+                        omittedBodyCounts,
+                        nodeFaultsStartNanos,
+                        convergedNanos),
                 findings);
         return findings.getFailedChecks();
     }

@@ -1,5 +1,6 @@
 package io.twinsite.audit.check;
 
+import static io.twinsite.audit.check.HistoryBuilder.RETENTION;
 import static io.twinsite.audit.check.HistoryBuilder.createRequest;
 import static io.twinsite.audit.history.Site.EAST;
 import static io.twinsite.audit.history.Site.WEST;
@@ -23,6 +24,7 @@ class HistoryCheckerTest {
     private static final Version EAST_40 = new Version(40, EAST);
     private static final Request PUT_20 = createRequest(Kind.PUT, EAST, 20);
     private static final Request VERDICT_20 = createRequest(Kind.VERDICT, EAST, 20);
+    private static final String EXPIRATION_CHECK = "Feed cursor expires only before a purgeable delete";
     private static final long TOKEN = -7;
 
     private final HistoryBuilder history = new HistoryBuilder().addPut(EAST_10).addChange(WEST, EAST_10);
@@ -267,6 +269,57 @@ class HistoryCheckerTest {
         history.addChange(EAST, EAST_40).addChange(EAST, EAST_20);
 
         assertFailed("Feed is in order", "Feed skips no change");
+    }
+
+    @Test
+    void acceptsExpiredCursorBeforePurgedDelete() {
+        addDelete().expireCursor(WEST, EAST_10, RETENTION).addFinalReadsOfAbsentKey();
+
+        assertThat(history.findFailedChecks()).isEmpty();
+    }
+
+    @Test
+    void detectsDeleteThatFeedOmitsSilently() {
+        addDelete().addFinalReadsOfAbsentKey();
+
+        assertThat(history.findFailedChecks()).containsExactly("Feed ends at the final state");
+    }
+
+    @Test
+    void detectsExpiredCursorWithoutDelete() {
+        history.expireCursor(WEST, EAST_10, RETENTION).addChange(WEST, EAST_10).addFinalReads(EAST_10, EAST_10);
+
+        assertThat(history.findFailedChecks()).containsExactly(EXPIRATION_CHECK);
+    }
+
+    @Test
+    void detectsExpiredCursorBeforeRetentionHasPassed() {
+        addDelete().expireCursor(WEST, EAST_10, RETENTION.dividedBy(2));
+
+        assertFailed(EXPIRATION_CHECK);
+    }
+
+    @Test
+    void detectsExpiredCursorAfterDeliveredDelete() {
+        addDelete().expireCursor(EAST, EAST_20, RETENTION);
+
+        assertFailed(EXPIRATION_CHECK);
+    }
+
+    @Test
+    void detectsDocumentMissingFromReadAfterExpiredCursor() {
+        addDelete()
+                .addPut(EAST_40)
+                .addChange(WEST, EAST_40)
+                .expireCursor(WEST, EAST_10, RETENTION)
+                .addFinalReads(EAST_40, EAST_40);
+
+        assertFailed("Feed ends at the final state");
+    }
+
+    private HistoryBuilder addDelete() {
+        return history.addOperation(createRequest(Kind.DELETE, EAST, 0), Response.createSuccess(20, EAST_20, 0))
+                .addChange(EAST, Kind.DELETE, EAST_20);
     }
 
     private HistoryBuilder addConcurrentWrites() {

@@ -17,6 +17,8 @@ public enum ProblemCode {
     PURGED(410),
     /** The version has no conflict record, and is too old for the site to confirm that it was written. */
     NOT_RETAINED(410),
+    /** The change feed cannot report every change after the cursors of the problem's partitions. */
+    CURSOR_EXPIRED(410),
     PRECONDITION_FAILED(412),
     TOO_LARGE(413),
     LOCKED(423),

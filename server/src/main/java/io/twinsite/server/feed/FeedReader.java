@@ -52,8 +52,7 @@ final class FeedReader {
     private static Result readLocally(LocalReplicas replicas, Query query) {
         SortedMap<Integer, ChangePage> pages = replicas.queryLeaders(query.partitions(), (partition, queries) -> {
             ChangeCursor cursor = query.cursors().get(partition);
-            return queries.readChanges(
-                    cursor == null ? ChangeCursor.ofSequence(queries.getChangeSequence()) : cursor, query.limit());
+            return queries.readChanges(cursor == null ? queries.getEndCursor() : cursor, query.limit());
         });
         List<Integer> ledPartitions = List.copyOf(pages.keySet());
         pages.entrySet()

@@ -82,12 +82,33 @@ final class FeedSession {
 
     private SiteResults<FeedReader.Result> pollPartitions() {
         if (request.follow() && cursors.keySet().containsAll(partitions)) {
-            return reader.readPages(partitions, cursors, FOLLOW_POLICY);
+            return requireValidCursors(reader.readPages(partitions, cursors, FOLLOW_POLICY));
         }
-        var results = reader.readPages(partitions, cursors, Policy.QUERY);
+        var results = requireValidCursors(reader.readPages(partitions, cursors, Policy.QUERY));
         results.describeMissingPartitions().ifPresent(description -> {
             throw new ApiException(ProblemCode.UNAVAILABLE, description);
         });
+        return results;
+    }
+
+    // After the first poll the exception truncates the response, and the client's next request gets the problem.
+    private SiteResults<FeedReader.Result> requireValidCursors(SiteResults<FeedReader.Result> results) {
+        var expiredPartitions = new TreeSet<Integer>();
+        for (FeedReader.Result result : results.results()) {
+            result.pages().forEach((partition, page) -> {
+                if (page.historyReplaced()
+                        || (page.omitsDeletes() && request.kinds().contains(Change.Kind.DELETE))) {
+                    expiredPartitions.add(partition);
+                }
+            });
+        }
+        if (!expiredPartitions.isEmpty()) {
+            throw new ApiException(
+                    ProblemCode.CURSOR_EXPIRED,
+                    "a purge of tombstones or a recovery removed changes after the cursor; discard the copy of these"
+                            + " partitions and read them from the beginning: partitions=" + expiredPartitions,
+                    List.copyOf(expiredPartitions));
+        }
         return results;
     }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.protocol.http.ProblemCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,14 +16,20 @@ public final class ApiException extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(ApiException.class);
 
     private final ProblemCode code;
+    private final transient @Nullable List<Integer> partitions;
 
     public ApiException(ProblemCode code, String detail) {
+        this(code, detail, null);
+    }
+
+    public ApiException(ProblemCode code, String detail, @Nullable List<Integer> partitions) {
         super(
                 detail.length() > MAX_DETAIL_LENGTH ? detail.substring(0, MAX_DETAIL_LENGTH) + "..." : detail,
                 null,
                 false,
                 false);
         this.code = code;
+        this.partitions = partitions;
     }
 
     public static ApiException ofInvalidRequest(String detail) {
@@ -42,6 +50,10 @@ public final class ApiException extends RuntimeException {
 
     public ProblemCode getCode() {
         return code;
+    }
+
+    public @Nullable List<Integer> getPartitions() {
+        return partitions;
     }
 
     public String getDetail() {

@@ -48,7 +48,12 @@ public record ApiResponse(
 
     static ApiResponse ofProblem(ApiException exception) {
         var status = HttpResponseStatus.valueOf(exception.getCode().getHttpStatus());
-        var problem = new Problem(status.reasonPhrase(), status.code(), exception.getCode(), exception.getDetail());
+        var problem = new Problem(
+                status.reasonPhrase(),
+                status.code(),
+                exception.getCode(),
+                exception.getDetail(),
+                exception.getPartitions());
         var response = new ApiResponse(status, createHeaders(), ApiJson.toBytes(problem), null, () -> {})
                 .setHeader(HttpHeaderNames.CONTENT_TYPE, ApiHeaders.PROBLEM_TYPE);
         return switch (exception.getCode()) {

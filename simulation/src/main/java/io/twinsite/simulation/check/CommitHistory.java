@@ -7,6 +7,7 @@ import io.twinsite.model.Version;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.store.api.Change;
 import io.twinsite.store.api.ChangeCursor;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ final class CommitHistory implements Invariant {
 
     private static final class Positions {
         long changeSequence;
+        long lastDeleteSequence;
         long streamSequence;
     }
 
@@ -48,6 +50,10 @@ final class CommitHistory implements Invariant {
 
     DocumentHistory getDocument(Site site, Key key) {
         return documents.computeIfAbsent(new DocumentId(site, key), _ -> new DocumentHistory());
+    }
+
+    long getLastDeleteSequence(GroupId group) {
+        return positionsByGroup.getOrDefault(group, new Positions()).lastDeleteSequence;
     }
 
     List<DocumentId> listDocumentIds() {
@@ -74,6 +80,9 @@ final class CommitHistory implements Invariant {
                     "the change feed has a gap",
                     replica,
                     change);
+            if (change.kind() == Change.Kind.DELETE) {
+                positions.lastDeleteSequence = positions.changeSequence;
+            }
             getDocument(site, change.key())
                     .getStates()
                     .add(new DocumentHistory.State(

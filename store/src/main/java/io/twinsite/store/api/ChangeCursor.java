@@ -1,6 +1,8 @@
 package io.twinsite.store.api;
 
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.StreamOffer;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -11,11 +13,17 @@ import java.util.regex.Pattern;
  * @param scanEndSequence during a document scan, the sequence at which the feed resumes afterwards; after the scan,
  *     the last change made during it, until that is delivered; otherwise 0
  * @param scanPosition during a document scan, the engine's cursor in hexadecimal; otherwise empty
+ * @param streamId the partition's outbound stream ID. A recovery replaces it, and may issue sequences a second time
  */
-public record ChangeCursor(long sequence, long scanEndSequence, String scanPosition) {
+public record ChangeCursor(long sequence, long scanEndSequence, String scanPosition, long streamId) {
     public static final ChangeCursor START = ofSequence(0);
 
-    private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,18})(?:-([0-9]{1,18})(?:-([0-9a-f]{8}))?)?");
+    private static final Pattern SYNTAX =
+            Pattern.compile("([0-9]{1,18})(?:-([0-9]{1,18})(?:-([0-9a-f]{8}))?)?(?:_([0-9a-f]{1,15}))?");
+
+    public ChangeCursor(long sequence, long scanEndSequence, String scanPosition) {
+        this(sequence, scanEndSequence, scanPosition, StreamOffer.INITIAL_STREAM_ID);
+    }
 
     public static ChangeCursor ofSequence(long sequence) {
         return new ChangeCursor(sequence, 0, "");
@@ -32,11 +40,17 @@ public record ChangeCursor(long sequence, long scanEndSequence, String scanPosit
         if (!matcher.matches()) {
             throw new MalformedDataException("cursor is not a change feed cursor: cursor=" + text);
         }
-        long sequence = Long.parseLong(matcher.group(1));
-        return matcher.group(2) == null
-                ? ofSequence(sequence)
-                : new ChangeCursor(
-                        sequence, Long.parseLong(matcher.group(2)), Objects.requireNonNullElse(matcher.group(3), ""));
+        return new ChangeCursor(
+                Long.parseLong(matcher.group(1)),
+                matcher.group(2) == null ? 0 : Long.parseLong(matcher.group(2)),
+                Objects.requireNonNullElse(matcher.group(3), ""),
+                matcher.group(4) == null
+                        ? StreamOffer.INITIAL_STREAM_ID
+                        : HexFormat.fromHexDigitsToLong(matcher.group(4)));
+    }
+
+    public ChangeCursor withStreamId(long newStreamId) {
+        return new ChangeCursor(sequence, scanEndSequence, scanPosition, newStreamId);
     }
 
     public boolean isScanning() {
@@ -47,6 +61,7 @@ public record ChangeCursor(long sequence, long scanEndSequence, String scanPosit
     public String toString() {
         return sequence
                 + (scanEndSequence == 0 ? "" : "-" + scanEndSequence)
-                + (isScanning() ? "-" + scanPosition : "");
+                + (isScanning() ? "-" + scanPosition : "")
+                + (streamId == StreamOffer.INITIAL_STREAM_ID ? "" : "_" + Long.toHexString(streamId));
     }
 }

@@ -40,8 +40,8 @@ public interface PartitionQueries {
     /** Returns whether the document or a retained change proves that this site stored {@code version}. */
     boolean isVersionRetained(Key key, Version version);
 
-    /** Returns the sequence of the latest change; a cursor at that sequence has nothing to read. */
-    long getChangeSequence();
+    /** Returns the cursor after the latest change, from which there is nothing to read. */
+    ChangeCursor getEndCursor();
 
     /** Returns the changes after {@code cursor}, or the current documents that changed if those are not retained. */
     ChangePage readChanges(ChangeCursor cursor, int limit);

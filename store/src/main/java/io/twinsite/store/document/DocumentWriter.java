@@ -81,15 +81,24 @@ public final class DocumentWriter {
 
     /** Removes a tombstone. The purge floor keeps the version and CAS of a re-created document above it (rule 7). */
     public void removeTombstone(Key key, DocumentMetadata current) {
-        state.raiseValue(HeaderField.PURGE_FLOOR, Math.max(current.version().timestamp(), current.cas()));
-        removeDocument(key, current);
+        var tombstone = removeDocument(key, current);
+        state.raiseValue(HeaderField.PURGE_FLOOR, Math.max(tombstone.version().timestamp(), tombstone.cas()));
         state.getContext().countEvent(StoreCounter.TOMBSTONES_PURGED);
     }
 
-    /** Removes a document or tombstone that exists, and leaves nothing in its place. */
-    public void removeDocument(Key key, DocumentMetadata current) {
-        state.addValue(getCountField(current.deleted()), -1);
-        state.addEffect(new Effect.RemoveDocument(key));
+    /**
+     * Removes a document or tombstone that exists, and returns the removed tombstone. A document first becomes a
+     * tombstone of the same version, so that the change feed reports a delete.
+     */
+    public DocumentMetadata removeDocument(Key key, DocumentMetadata current) {
+        var tombstone = current;
+        if (!current.deleted()) {
+            writeReplicated(key, current, current.version(), current.vector(), null);
+            tombstone = getMetadata(key);
+        }
+        state.addValue(HeaderField.TOMBSTONE_COUNT, -1);
+        state.addEffect(new Effect.RemoveDocument(key, tombstone.changeSequence()));
+        return tombstone;
     }
 
     private Document createDocument(

@@ -3,6 +3,7 @@ package io.twinsite.store.feed;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
@@ -20,6 +21,7 @@ public final class ChangeFeed {
     private final DocumentTable documents;
     private long lastOffset = ChangeRing.NO_RECORD;
     private long lastSequence;
+    private long removedSequence;
 
     public ChangeFeed(ChangeRing ring, DocumentTable documents) {
         this.ring = ring;
@@ -27,9 +29,20 @@ public final class ChangeFeed {
     }
 
     /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. */
-    public void resetSequence(long sequence) {
+    public void resetSequences(long sequence, long newRemovedSequence) {
         lastOffset = ChangeRing.NO_RECORD;
         lastSequence = sequence;
+        removedSequence = newRemovedSequence;
+    }
+
+    /** Returns an upper bound on the sequences of the deletes that a scan can no longer report. */
+    public long getRemovedSequence() {
+        return removedSequence;
+    }
+
+    /** Records that the tombstone with {@code changeSequence}, or with some lower sequence, no longer exists. */
+    public void recordRemoval(long changeSequence) {
+        removedSequence = Math.max(removedSequence, Math.min(changeSequence, lastSequence));
     }
 
     public void recordWrite(Document document) {
@@ -45,17 +58,24 @@ public final class ChangeFeed {
         lastSequence++;
     }
 
-    public ChangePage readChanges(ChangeCursor cursor, int limit) {
-        if (cursor.sequence() >= lastSequence || cursor.scanEndSequence() > lastSequence) {
+    /** Returns the page after {@code cursor}, in the history that the partition's {@code streamId} identifies. */
+    public ChangePage readChanges(ChangeCursor cursor, int limit, long streamId) {
+        if (StreamOffer.getGeneration(cursor.streamId()) > StreamOffer.getGeneration(streamId)) {
+            // This replica is a deposed leader, or has yet to detect that its site went backward.
             return new ChangePage(List.of(), cursor, false);
         }
-        if (cursor.isScanning()) {
-            return scanDocuments(cursor, limit);
+        var page = readPage(cursor, limit);
+        if (streamId == StreamOffer.INITIAL_STREAM_ID) {
+            return page;
         }
-        var page = readRetainedChanges(cursor, limit);
-        return page != null
-                ? page
-                : scanDocuments(createScanCursor(cursor.sequence(), lastSequence, ScanOrder.START), limit);
+        return new ChangePage(
+                page.changes().stream()
+                        .map(change -> change.withCursor(change.cursor().withStreamId(streamId)))
+                        .toList(),
+                page.nextCursor().withStreamId(streamId),
+                page.hasMore(),
+                page.omitsDeletes(),
+                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()));
     }
 
     /** Returns whether a retained change shows that {@code key} had {@code version}. */
@@ -71,6 +91,19 @@ public final class ChangeFeed {
             offset = ring.getPreviousOffset(offset);
         }
         return false;
+    }
+
+    private ChangePage readPage(ChangeCursor cursor, int limit) {
+        if (cursor.sequence() >= lastSequence || cursor.scanEndSequence() > lastSequence) {
+            return new ChangePage(List.of(), cursor, false);
+        }
+        if (cursor.isScanning()) {
+            return scanDocuments(cursor, limit);
+        }
+        var page = readRetainedChanges(cursor, limit);
+        return page != null
+                ? page
+                : scanDocuments(createScanCursor(cursor.sequence(), lastSequence, ScanOrder.START), limit);
     }
 
     private @Nullable ChangePage readRetainedChanges(ChangeCursor cursor, int limit) {
@@ -118,15 +151,21 @@ public final class ChangeFeed {
                         cursor, document.key(), getWriteKind(metadata), metadata.version(), metadata.cas(), true));
             }
         }
-        return page.isLast()
-                ? new ChangePage(
-                        changes,
-                        ChangeCursor.ofSequenceAfterScan(cursor.scanEndSequence(), lastSequence),
-                        cursor.scanEndSequence() < lastSequence)
-                : new ChangePage(
-                        changes,
-                        createScanCursor(cursor.sequence(), cursor.scanEndSequence(), page.nextPosition()),
-                        true);
+        var nextCursor = page.isLast()
+                ? ChangeCursor.ofSequenceAfterScan(cursor.scanEndSequence(), lastSequence)
+                : createScanCursor(cursor.sequence(), cursor.scanEndSequence(), page.nextPosition());
+        boolean hasMore = !page.isLast() || cursor.scanEndSequence() < lastSequence;
+        return new ChangePage(changes, nextCursor, hasMore, omitsDeletes(cursor), false);
+    }
+
+    // A scan from sequence 0 needs only the deletes after its end. Their loss is reported before the scan ends, because
+    // its remaining pages may be empty, and then a client never gets a later cursor.
+    private boolean omitsDeletes(ChangeCursor scanCursor) {
+        if (scanCursor.sequence() > 0) {
+            return removedSequence > scanCursor.sequence();
+        }
+        return removedSequence > scanCursor.scanEndSequence()
+                && readRetainedChanges(ChangeCursor.ofSequence(scanCursor.scanEndSequence()), 1) == null;
     }
 
     private static ChangeCursor createScanCursor(long sequence, long scanEndSequence, long position) {

@@ -1,5 +1,7 @@
 package io.twinsite.store.recovery;
 
+import static io.twinsite.model.StreamOffer.getGeneration;
+
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.store.proposal.LeaderState;
@@ -91,9 +93,5 @@ public final class StreamIdentity {
     private long createIdAfter(long id) {
         return ((getGeneration(id) + 1) << Integer.SIZE)
                 | Integer.toUnsignedLong(state.getContext().getRandom().nextInt());
-    }
-
-    private static long getGeneration(long id) {
-        return id >>> Integer.SIZE;
     }
 }

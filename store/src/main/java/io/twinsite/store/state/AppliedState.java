@@ -41,10 +41,12 @@ public final class AppliedState {
         fragments.clear();
         byte[] encodedHeader = storage.getHeader();
         header.copyFrom(new PartitionHeader());
+        long removedSequence = 0;
         if (encodedHeader.length > 0) {
-            EntryCodec.readHeader(encodedHeader, header);
+            var reader = EntryCodec.readHeader(encodedHeader, header);
+            removedSequence = reader.hasRemaining() ? reader.readVarLong() : estimateRemovedSequence();
         }
-        changeFeed.resetSequence(header.getValue(HeaderField.CHANGE_SEQUENCE));
+        changeFeed.resetSequences(header.getValue(HeaderField.CHANGE_SEQUENCE), removedSequence);
         clock.resetReading(Long.MAX_VALUE);
     }
 
@@ -104,11 +106,20 @@ public final class AppliedState {
         return changeFeed;
     }
 
-    // The stored header is the entry that would produce it from an empty partition.
+    // The stored header is the entry that would produce it from an empty partition, then the feed's removed sequence.
+    // Release 0.1.0 ignores that suffix and drops it, so a header that has one accounts for every removal.
     private byte[] encodeHeader() {
         var writer = new ByteWriter();
         EntryCodec.writeEntry(new PartitionHeader(), header, List.of(), writer);
+        writer.writeVarLong(changeFeed.getRemovedSequence());
         return writer.toByteArray();
+    }
+
+    // Only a purge or a rebuild removes a key, and then any change may have been its delete.
+    private long estimateRemovedSequence() {
+        boolean mayHaveRemovedKeys =
+                header.getValue(HeaderField.PURGE_FLOOR) > 0 || header.getValue(HeaderField.COPY_START_CHANGE) > 0;
+        return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
     }
 
     private void applyEffect(Effect effect) {
@@ -124,7 +135,10 @@ public final class AppliedState {
                     changeFeed.recordChange(put.key(), Change.Kind.IMPORT, put.metadata());
                 }
             }
-            case Effect.RemoveDocument remove -> storage.getDocuments().removeDocument(remove.key());
+            case Effect.RemoveDocument remove -> {
+                storage.getDocuments().removeDocument(remove.key());
+                changeFeed.recordRemoval(remove.changeSequence());
+            }
             case Effect.AppendMutation append -> storage.getMutationLog().appendMutation(append.mutation());
             case Effect.ReplaceMutation replace -> storage.getMutationLog().replaceMutation(replace.mutation());
             case Effect.SetRecord set -> setRecord(set);

@@ -30,8 +30,11 @@ public sealed interface Effect {
     /** Replaces a document's metadata. Only an import appears in the change feed. */
     record PutMetadata(Key key, DocumentMetadata metadata, boolean isImport) implements Effect {}
 
-    /** Removes a purged tombstone. */
-    record RemoveDocument(Key key) implements Effect {}
+    /** Removes the tombstone that has {@code changeSequence}. */
+    record RemoveDocument(Key key, long changeSequence) implements Effect {
+        /** The {@code changeSequence} in an entry of release 0.1.0, which does not log it. */
+        static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
+    }
 
     /** Appends a mutation that is not a write to the outbound stream. */
     record AppendMutation(Mutation mutation) implements Effect {}

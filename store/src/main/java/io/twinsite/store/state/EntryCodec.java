@@ -7,6 +7,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Encodes a Raft entry: the format version, the header's differences, then effects up to the end. */
@@ -70,13 +71,28 @@ public final class EntryCodec {
             case REPLICATED_WRITE -> new Effect.ReplicatedWrite(Document.readFrom(reader));
             case PUT_METADATA ->
                 new Effect.PutMetadata(Key.readFrom(reader), DocumentMetadata.readFrom(reader), reader.readBoolean());
-            case REMOVE_DOCUMENT -> new Effect.RemoveDocument(Key.readFrom(reader));
+            case REMOVE_DOCUMENT ->
+                new Effect.RemoveDocument(Key.readFrom(reader), Effect.RemoveDocument.UNKNOWN_SEQUENCE);
             case APPEND_MUTATION -> new Effect.AppendMutation(Mutation.readFrom(reader));
             case REPLACE_MUTATION -> new Effect.ReplaceMutation(Mutation.readFrom(reader));
-            case PUT_RECORD -> new Effect.SetRecord(reader.readByte(), reader.readBytes(), reader.readBytes());
+            case PUT_RECORD -> readRecordOrRemoval(reader);
             case DELETE_RECORD -> new Effect.SetRecord(reader.readByte(), reader.readBytes(), null);
             default -> throw new MalformedDataException("unknown effect: code=" + code);
         };
+    }
+
+    private static Effect readRecordOrRemoval(ByteReader reader) {
+        int tableId = reader.readByte();
+        byte[] key = reader.readBytes();
+        byte[] value = reader.readBytes();
+        if (tableId != Table.REMOVED_SEQUENCE.getId()) {
+            return new Effect.SetRecord(tableId, key, value);
+        }
+        int code = reader.readByte();
+        if (code != REMOVE_DOCUMENT) {
+            throw new MalformedDataException("a removal must follow its change sequence: code=" + code);
+        }
+        return new Effect.RemoveDocument(Key.readFrom(reader), new ByteReader(value).readLong());
     }
 
     private static int getPayloadBytes(Document document) {
@@ -102,10 +118,7 @@ public final class EntryCodec {
                 put.metadata().writeTo(writer);
                 writer.writeBoolean(put.isImport());
             }
-            case Effect.RemoveDocument remove -> {
-                writer.writeByte(REMOVE_DOCUMENT);
-                remove.key().writeTo(writer);
-            }
+            case Effect.RemoveDocument remove -> writeRemoval(remove, writer);
             case Effect.AppendMutation append -> {
                 writer.writeByte(APPEND_MUTATION);
                 append.mutation().writeTo(writer);
@@ -116,6 +129,15 @@ public final class EntryCodec {
             }
             case Effect.SetRecord set -> writeRecord(set, writer);
         }
+    }
+
+    // The sequence precedes the removal in the form of a record, which a replica of release 0.1.0 stores and ignores.
+    private static void writeRemoval(Effect.RemoveDocument remove, ByteWriter writer) {
+        byte[] sequence =
+                ByteBuffer.allocate(Long.BYTES).putLong(remove.changeSequence()).array();
+        writeRecord(new Effect.SetRecord(Table.REMOVED_SEQUENCE.getId(), new byte[0], sequence), writer);
+        writer.writeByte(REMOVE_DOCUMENT);
+        remove.key().writeTo(writer);
     }
 
     private static void writeRecord(Effect.SetRecord set, ByteWriter writer) {

@@ -17,7 +17,9 @@ public enum Table {
     /** Dictionary ID to compression dictionary, and one record that lists the IDs. */
     DICTIONARIES(6),
     /** Inbound sequence to the elided write whose body the other site must keep. */
-    MISSING_BODIES(8);
+    MISSING_BODIES(8),
+    /** Never read. {@link EntryCodec} encodes the change sequence of a removed tombstone as a record of this table. */
+    REMOVED_SEQUENCE(9);
 
     private final int id;
 

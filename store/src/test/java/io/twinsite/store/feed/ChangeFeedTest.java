@@ -42,7 +42,7 @@ class ChangeFeedTest {
     @Test
     void deliversLatestChangeOfEveryKeyToOldCursorWhileWritesContinue() {
         east.putDocument(KEY, "before the cursor");
-        var cursor = ChangeCursor.ofSequence(east.getQueries().getChangeSequence());
+        var cursor = east.getQueries().getEndCursor();
         var expectedCasByKey = new HashMap<Key, Long>();
         var random = new SplittableRandom(1);
         Runnable writeRandomKey = () -> {

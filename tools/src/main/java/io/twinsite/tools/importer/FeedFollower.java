@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.api.ApiRequest;
 import java.net.URI;
 import java.time.Duration;
@@ -137,6 +138,10 @@ final class FeedFollower implements AutoCloseable {
                 cursors.put(change.partition(), change.cursor());
             });
         } catch (ToolException e) {
+            if (e instanceof ApiException refusal) {
+                // An omitted cursor would start at the end with --from-now.
+                refusal.getPartitions().forEach(partition -> cursors.put(partition, partition + ".0"));
+            }
             lastFailure = e.getMessage();
         }
     }

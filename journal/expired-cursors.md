@@ -1,0 +1,35 @@
+# Expired change feed cursors
+
+## Problem
+
+Audit seed 9505 at 89fbaaa, with `tombstone_retention=2s`, ended with 10 keys that `west`'s feed showed as live and the
+store did not hold. After a failover the reader's cursor was outside the ring, so it got a scan, and their tombstones had
+been purged. Reading the code showed two more omissions: a rebuild or merge removed live documents without a line, and a
+recovered partition issued change sequences a second time, so an old cursor skipped them.
+
+## Decision
+
+Each replica keeps the highest change sequence of a removed tombstone. Every scan page compares it with the cursor.
+
+| Where to keep it | Result |
+|---|---|
+| A new `HeaderField` | Simplest, but a 0.1.0 replica stops on the first entry that carries it, so no rolling upgrade |
+| A replicated table record | 0.1.0 stores it, but as leader it purges without raising it. `PURGE_FLOOR` does not reveal that, because a purge need not raise it either |
+| Computed while applying, by reading the tombstone | Every follower would read a cold record on its shard thread for each purge |
+| Computed while applying, from a sequence that the leader logs, and stored after the header | Chosen. A removal without a sequence, or a header without the suffix, shows that 0.1.0 was involved, and the replica assumes the worst |
+
+- Only a removal costs more: 12 bytes of log. Writes are unchanged.
+- A scan from the beginning ignores purges up to its end sequence, or it could never finish. A later purge must be
+  reported while the scan still runs: its last pages may be empty, so the client would keep a cursor inside the scan, and
+  each response would start with 200 and then be truncated.
+- A live document that a recovery removes first becomes a tombstone in the same entry. That gives readers of the ring a
+  `delete` line, with effects that 0.1.0 knows.
+- Cursors carry the partition's outbound stream ID once it has been replaced (rule 10). Refusing a cursor that is merely
+  ahead would not do: a deposed leader sees valid cursors as ahead, and a restored partition soon passes an old one.
+
+## Limits
+
+- A restored partition that lost only changes of which the other site knows nothing keeps its stream ID, so its old
+  cursors are not refused. The recovery procedure still says to discard them.
+- The simulator's first check assumed that only the damaged site replaces its stream ID. In seed 79 the intact site did so
+  too, after repeated restores of its peer. Its readers then read again without need.

@@ -1,0 +1,62 @@
+package io.twinsite.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.store.testing.TestSite;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Release 0.1.0 neither logs nor stores the change sequences of the tombstones that it removes. */
+class ReleasedFormatTest {
+    private static final long CHANGE_SEQUENCE = 40;
+
+    private final TestSite site = new TestSite(Site.EAST);
+
+    @ParameterizedTest
+    @CsvSource({"PURGE_FLOOR,40", "COPY_START_CHANGE,40", "DOCUMENT_COUNT,0"})
+    void assumesEveryChangeWasRemovedOnlyIfHeaderShowsPurgeOrRebuild(HeaderField field, long expectedSequence) {
+        var state = openReleasedState(field);
+
+        assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(expectedSequence);
+    }
+
+    @Test
+    void assumesReleasedLeaderRemovedLatestChange() {
+        var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
+
+        // Format version, no header difference, REMOVE_DOCUMENT, key "k".
+        state.applyEntry(2, HexFormat.of().parseHex("01" + "00" + "04" + "016b"), null);
+
+        assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(CHANGE_SEQUENCE);
+    }
+
+    @Test
+    void encodesRemovalWithEffectCodesOfRelease() {
+        byte[] entry = encodeEntry(new PartitionHeader(), List.of(new Effect.RemoveDocument(Key.of("k"), 7)));
+
+        // PUT_RECORD, table 9, an empty key and 8 bytes precede the released encoding.
+        assertThat(entry).asHexString().isEqualTo("0100" + "06090008" + "0000000000000007" + "04016B");
+    }
+
+    private AppliedState openReleasedState(HeaderField nonZeroField) {
+        var header = new PartitionHeader();
+        header.setValue(HeaderField.CHANGE_SEQUENCE, CHANGE_SEQUENCE);
+        header.setValue(nonZeroField, 1);
+        var storage = site.getContext().getStorage().getPartition(0);
+        storage.setHeaderEncoder(() -> encodeEntry(header, List.of()));
+        storage.markApplied(1);
+        return new AppliedState(0, site.getContext());
+    }
+
+    private static byte[] encodeEntry(PartitionHeader header, List<Effect> effects) {
+        var writer = new ByteWriter();
+        EntryCodec.writeEntry(new PartitionHeader(), header, effects, writer);
+        return writer.toByteArray();
+    }
+}
