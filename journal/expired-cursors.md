@@ -27,6 +27,25 @@ Each replica keeps the highest change sequence of a removed tombstone. Every sca
 - Cursors carry the partition's outbound stream ID once it has been replaced (rule 10). Refusing a cursor that is merely
   ahead would not do: a deposed leader sees valid cursors as ahead, and a restored partition soon passes an old one.
 
+## Checks
+
+All at 8b0649a, on a shared machine.
+
+| Run | Expired cursors | Violations |
+|---|--:|--:|
+| Audit seed 9505 again | 0 | 0 |
+| Seeds 9506 and 9507 with 200 s of node faults and a retention of 1 s | 0 | 0 |
+| Seed 9505, with the reader changed to pause for 20 s between responses | 79 | 0 |
+| The same, with the server's check disabled | 0 | 40 |
+| Node.js audit 9508: `rebuild-site`, `lose-two-disks`, `restore-site`, `wipe-site`, `purge-tombstones` | 127 | 0 |
+| Simulator seeds 1000 to 1999, with a slow reader of each partition | 447 | 0 |
+
+The audit's own reader is rarely far enough behind, so the simulator is the regular check of this path.
+
+A cluster of 79d1f3d was upgraded node by node, with deletes and purges after each step, one downgrade and one wiped disk.
+Readers at all six nodes kept a correct copy without an expiration. Nine readers that had stopped before a round of
+deletes ended with a correct copy too, six of them after a 410.
+
 ## Limits
 
 - A restored partition that lost only changes of which the other site knows nothing keeps its stream ID, so its old

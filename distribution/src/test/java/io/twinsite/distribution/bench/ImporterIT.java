@@ -49,6 +49,19 @@ class ImporterIT {
         assertThat(fetchMetadata("east", "pallet-0").attributes()).isEmpty();
     }
 
+    @Test
+    void importerProcessContinuesAfterRebuildExpiresItsCursors() throws IOException {
+        runWithImporter(() -> {
+            CLUSTER.putDocument("east", "rebuilt", "{\"dock\":1}");
+            waitUntilImported("rebuilt");
+
+            CLUSTER.runTwinsite("site", "rebuild", "west", "--yes").assertSuccess();
+            CLUSTER.putDocument("east", "rebuilt", "{\"dock\":2}");
+
+            waitUntilImported("rebuilt");
+        });
+    }
+
     private static void runWithImporter(Runnable action) throws IOException {
         Process importer = CLUSTER.createTwinsiteCommand("importer", "--site=west", "--delay=0s")
                 .redirectErrorStream(true)
