@@ -1,5 +1,6 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.StorageException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +13,12 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** Owns RocksDB's native option objects, and maps key spaces to column families. */
 public final class RocksConfiguration implements AutoCloseable {
@@ -23,7 +27,13 @@ public final class RocksConfiguration implements AutoCloseable {
     private static final int TIERED_SORTED_RUN_COUNT = 8;
     private static final int TIERED_EXTRA_SPACE_PERCENT = 50;
     private static final int INFO_LOG_FILE_COUNT = 3;
-    private static final long WRITEBACK_BYTES = 1L << 20;
+    private static final long WRITEBACK_BYTES = 256L << 10;
+    private static final long DELETION_STEP_BYTES = 512L << 10;
+    private static final long DELETION_BYTES_PER_SECOND = 64L << 20;
+
+    /** Deletions are not paced while the files that wait for one exceed this fraction of all files, themselves included. */
+    private static final double MAX_TRASH_RATIO = 0.8;
+
     private static final long MEMTABLE_BYTES = 32L << 20;
     private static final long MIN_BLOB_BYTES = 128L << 10;
     private static final long MIN_MUTATION_BLOB_BYTES = 2L << 10;
@@ -41,18 +51,21 @@ public final class RocksConfiguration implements AutoCloseable {
             .setBytesPerSync(WRITEBACK_BYTES)
             .setWalBytesPerSync(WRITEBACK_BYTES)
             .setStrictBytesPerSync(true)
+            .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
             .setMaxTotalWalSize(MAX_LOG_BYTES)
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(INFO_LOG_FILE_COUNT);
     private final Filter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final SstFileManager fileManager = createFileManager();
     private final Cache blockCache;
     private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
     private final int[] familyIndexBySpace = new int[Byte.MAX_VALUE];
 
     /** Configures a default family, which holds the record tables, and a family for spilled mutations. */
     public RocksConfiguration(long blockCacheBytes) {
+        databaseOptions.setSstFileManager(fileManager);
         blockCache = new LRUCache(blockCacheBytes);
         separateLargeValues(addFamily("default").setCompressionType(CompressionType.LZ4_COMPRESSION));
         // A backlog is deleted in the order of its writing, so its blob files become garbage as a whole. Compactions
@@ -106,6 +119,17 @@ public final class RocksConfiguration implements AutoCloseable {
         databaseOptions.close();
         bloomFilter.close();
         blockCache.close();
+        fileManager.close();
+    }
+
+    // Deleting a large file at once can block the disk while its blocks are discarded.
+    private static SstFileManager createFileManager() {
+        try {
+            return new SstFileManager(
+                    Env.getDefault(), null, DELETION_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_STEP_BYTES);
+        } catch (RocksDBException exception) {
+            throw new StorageException("cannot create RocksDB's file manager", exception);
+        }
     }
 
     // A seek reads one whole block of each table file, even if its key is absent, so no block may hold megabytes.

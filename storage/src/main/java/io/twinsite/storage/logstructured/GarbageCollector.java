@@ -12,13 +12,17 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The engine's background loop: compacts, sorts and deletes segments, and refreshes page residency. */
+/** The engine's background loop: compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
 final class GarbageCollector implements Runnable {
     private static final double TARGET_SPACE_AMPLIFICATION = 1.5;
     /** Compaction gets a larger share of a CPU as the excess garbage grows, and all of it from this size on. */
     private static final int UNTHROTTLED_EXCESS_SEGMENT_COUNT = 32;
 
+    /** From this share on, the collector does not take the time to delete files in steps. */
+    private static final double MIN_URGENT_WORK_FRACTION = 0.5;
+
     private static final int TOLERATED_GARBAGE_SEGMENT_COUNT = 4;
+    private static final int FLUSH_INTERVALS_PER_SPARE_AGE = 3;
     private static final int MAX_SOURCES_PER_ROUND = 8;
     private static final int RESIDENCY_REFRESHES_PER_ROUND = 8;
     private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
@@ -28,6 +32,7 @@ final class GarbageCollector implements Runnable {
     private final SegmentSorter sorter;
     private final ReclamationEpochs epochs;
     private final long segmentBytes;
+    private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
     private int residencyCursor;
     private volatile boolean isStopped;
@@ -45,7 +50,9 @@ final class GarbageCollector implements Runnable {
             SegmentCompactor compactor,
             SegmentSorter sorter,
             ReclamationEpochs epochs,
-            int segmentBytes) {
+            int segmentBytes,
+            Duration flushInterval) {
+        this.maxSpareAgeNanos = flushInterval.toNanos() * FLUSH_INTERVALS_PER_SPARE_AGE;
         this.segments = segments;
         this.compactor = compactor;
         this.sorter = sorter;
@@ -92,11 +99,14 @@ final class GarbageCollector implements Runnable {
                 excessBytes += segment.getFileBytes() - liveBytes * TARGET_SPACE_AMPLIFICATION;
             }
         }
+        double workFraction = excessBytes / segmentBytes / UNTHROTTLED_EXCESS_SEGMENT_COUNT;
+        if (segments.deleteSurplusFile(startNanos - maxSpareAgeNanos, workFraction >= MIN_URGENT_WORK_FRACTION)) {
+            return 0;
+        }
         if (excessBytes <= 0) {
             sorter.sortNextSegment(sealed, startNanos);
             return IDLE_NANOS;
         }
-        double workFraction = excessBytes / segmentBytes / UNTHROTTLED_EXCESS_SEGMENT_COUNT;
         compactor.compactSegments(
                 selectSources(candidates), Math.max(SegmentCompactor.MIN_WORK_FRACTION, workFraction));
         return 0;
@@ -106,7 +116,7 @@ final class GarbageCollector implements Runnable {
         if (epochs.isReclaimable(epochByEmptySegment.computeIfAbsent(segment, _ -> epochs.startEpoch()))) {
             epochByEmptySegment.remove(segment);
             sorter.removeSegment(segment);
-            segments.deleteSegment(segment);
+            segments.retireSegment(segment, System.nanoTime());
         }
     }
 

@@ -14,7 +14,6 @@ import io.twinsite.storage.keyvalue.RocksConfiguration;
 import io.twinsite.storage.keyvalue.RocksStore;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.Prefetcher;
-import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentTable;
 import java.nio.ByteBuffer;
@@ -71,10 +70,7 @@ public final class LogStructuredEngine implements StorageEngine {
 
     @Override
     public long getDiskBytes() {
-        return store.getDiskBytes()
-                + segments.listSegments().stream()
-                        .mapToLong(Segment::getFileBytes)
-                        .sum();
+        return store.getDiskBytes() + segments.getDiskBytes();
     }
 
     @Override
@@ -100,7 +96,7 @@ public final class LogStructuredEngine implements StorageEngine {
                 addResource(new Prefetcher(segments, "engine-prefetch-")),
                 addResource(new Prefetcher(segments, "engine-readahead-")),
                 epochs,
-                new GarbageCollector(segments, compactor, sorter, epochs, segmentBytes));
+                new GarbageCollector(segments, compactor, sorter, epochs, segmentBytes, options.flushInterval()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
             var backend = new SegmentBackend(

@@ -57,7 +57,7 @@ final class SegmentCompactor implements AutoCloseable {
         }
         output.writeThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION);
         if (output.getAppendOffset() == 0) {
-            segments.deleteSegment(output);
+            segments.retireSegment(output, System.nanoTime());
             return;
         }
         output.seal();

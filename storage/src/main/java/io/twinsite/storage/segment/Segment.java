@@ -2,6 +2,7 @@ package io.twinsite.storage.segment;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.twinsite.files.Directories;
@@ -12,7 +13,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One file of records. A single thread fills and reads it in a buffer; once sealed, it is an immutable mapping. */
 public final class Segment {
     // Syncing in steps keeps the disk's queue short for the write-ahead log's commits.
-    private static final int URGENT_STEP_BYTES = 1 << 20;
+    private static final int URGENT_STEP_BYTES = 512 << 10;
     private static final int PACED_STEP_BYTES = 256 << 10;
     private static final int PAUSE_PER_STEP_TIME = 8;
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -132,7 +132,11 @@ public final class Segment {
     /** Serves all later reads from the file, which must be completely written. */
     public void seal() {
         try {
-            var channel = FileChannel.open(path);
+            var channel = FileChannel.open(path, READ, WRITE);
+            if (appendOffset > 0) {
+                // A recycled file may be longer than its new records.
+                channel.truncate(appendOffset);
+            }
             var arena = Arena.ofShared();
             fileBytes = channel.size();
             MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes, arena);
@@ -203,15 +207,6 @@ public final class Segment {
             }
         } catch (IOException exception) {
             throw createFailure("close", exception);
-        }
-    }
-
-    void deleteFile() {
-        closeFile();
-        try {
-            Files.delete(path);
-        } catch (IOException exception) {
-            throw createFailure("delete", exception);
         }
     }
 

@@ -35,7 +35,7 @@ public final class SegmentAppender implements AutoCloseable {
             MemorySegment buffer = spareBuffers.isEmpty()
                     ? NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES)
                     : spareBuffers.pop();
-            bufferedSegments.add(new BufferedSegment(segments.createSegment(buffer), buffer));
+            bufferedSegments.add(new BufferedSegment(segments.recycleSegment(buffer), buffer));
         }
         return bufferedSegments.getLast().segment().appendRecord(head, body);
     }

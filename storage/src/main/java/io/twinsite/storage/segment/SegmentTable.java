@@ -3,6 +3,7 @@ package io.twinsite.storage.segment;
 import io.twinsite.files.Directories;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -16,7 +17,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/** The segments of an engine by ID. The ID of a deleted segment is reused. Thread-safe. */
+/** The segments of an engine by ID. The ID of a retired segment is reused, with its file or after its deletion. Thread-safe. */
 public final class SegmentTable implements AutoCloseable {
     private static final String FILE_SUFFIX = ".segment";
     private static final int ID_DIGIT_COUNT = 6;
@@ -25,6 +26,7 @@ public final class SegmentTable implements AutoCloseable {
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final BitSet usedIds = new BitSet();
+    private final SpareFiles spareFiles = new SpareFiles();
     private final int recoveredIdLimit;
 
     /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
@@ -61,13 +63,36 @@ public final class SegmentTable implements AutoCloseable {
         return addSegment(usedIds.nextClearBit(1), buffer);
     }
 
-    public void deleteSegment(Segment segment) {
-        segment.deleteFile();
+    /** Like {@link #createSegment}, for a segment that will become full. It overwrites a spare file if there is one. */
+    public synchronized Segment recycleSegment(MemorySegment buffer) {
+        SpareFile spare = spareFiles.takeLargestFile();
+        return spare == null ? createSegment(buffer) : addSegment(spare.segmentId(), buffer);
+    }
+
+    /** Removes a segment that no index, durable or not, refers to. Its file becomes a spare. */
+    public void retireSegment(Segment segment, long nowNanos) {
+        segment.closeFile();
         synchronized (this) {
             segmentsById.set(segment.getId(), null);
             segmentsByAge.remove(segment);
-            usedIds.clear(segment.getId());
         }
+        spareFiles.addFile(new SpareFile(segment.getId(), getPath(segment.getId()), segment.getFileBytes(), nowNanos));
+    }
+
+    /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
+    public boolean deleteSurplusFile(long cutoffNanos, boolean isUrgent) {
+        SpareFile deleted = spareFiles.deleteSurplusFile(cutoffNanos, isUrgent);
+        if (deleted != null) {
+            synchronized (this) {
+                usedIds.clear(deleted.segmentId());
+            }
+        }
+        return deleted != null;
+    }
+
+    /** Returns the size of the segments and the spare files. */
+    public long getDiskBytes() {
+        return listSegments().stream().mapToLong(Segment::getFileBytes).sum() + spareFiles.getTotalBytes();
     }
 
     public void retainRecord(long location) {

@@ -22,6 +22,9 @@ final class SegmentSet implements Closeable {
 
     private static final int MAX_SPARE_FILE_COUNT = 4;
 
+    /** A commit may wait for one such write, so it is short. */
+    private static final int ZERO_STEP_BYTES = 256 << 10;
+
     private final Disk disk;
     private final int segmentBytes;
     private final Executor preparationExecutor;
@@ -123,9 +126,9 @@ final class SegmentSet implements Closeable {
     private void extendFile(String fileName) throws IOException {
         try (DiskFile file = disk.openFile(fileName)) {
             long alignedSize = file.getSizeBytes() / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
-            for (long position = alignedSize; position < segmentBytes; position += zeros.capacity()) {
-                file.writeBlocks(
-                        position, zeros.clear().limit((int) Math.min(zeros.capacity(), segmentBytes - position)));
+            int stepBytes = Math.min(ZERO_STEP_BYTES, zeros.capacity());
+            for (long position = alignedSize; position < segmentBytes; position += stepBytes) {
+                file.writeBlocks(position, zeros.clear().limit((int) Math.min(stepBytes, segmentBytes - position)));
             }
             file.syncData();
         }

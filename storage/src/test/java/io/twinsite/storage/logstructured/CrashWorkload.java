@@ -28,7 +28,8 @@ final class CrashWorkload {
 
     /** Takes the directory, and the last durable index that the previous process printed. */
     public static void main(String[] arguments) {
-        var options = EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(SEGMENT_BYTES / 3, Duration.ZERO);
+        var options = EngineOptions.createDefault(PARTITION_COUNT, 1)
+                .withFlushPolicy(SEGMENT_BYTES / 3, Duration.parse(arguments[2]));
         ShardStorage shard = new LogStructuredEngine(Path.of(arguments[0]), options, SEGMENT_BYTES).getShard(0);
         List<PartitionStorage> partitions = IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(shard::getPartition)

@@ -46,7 +46,8 @@ class LogStructuredEngineTest extends EngineContract {
     void reclaimsGarbageIncludingSegmentWithTornTail() throws IOException {
         Path firstFile = storeDocumentAndClose();
         Files.write(firstFile, new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
-        restartEngine();
+        // Spare files are deleted after a few flush intervals.
+        restartEngine(OPTIONS.withFlushPolicy(OPTIONS.flushBytes(), Duration.ofMillis(100)));
 
         for (int timestamp = 1; timestamp <= 2000; timestamp++) {
             var key = Key.of(timestamp % 20 == 0 ? "cold-" + timestamp : "hot");

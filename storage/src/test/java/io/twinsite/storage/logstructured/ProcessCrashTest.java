@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessCrashTest {
     private static final int KILL_COUNT = 6;
@@ -16,13 +17,16 @@ class ProcessCrashTest {
     @TempDir
     Path directory;
 
-    @Test
-    void recoversAfterKillDuringFlushesAndGarbageCollection() throws IOException, InterruptedException {
+    // Without a flush interval segments are sorted and deleted at once; with one their files are recycled.
+    @ParameterizedTest
+    @ValueSource(strings = {"PT0S", "PT1S"})
+    void recoversAfterKillDuringFlushesAndGarbageCollection(String flushInterval)
+            throws IOException, InterruptedException {
         Path errorFile = directory.resolve("stderr");
         String durableIndex = "0";
 
         for (int killIndex = 0; killIndex < KILL_COUNT; killIndex++) {
-            Process process = createWorkload(durableIndex)
+            Process process = createWorkload(durableIndex, flushInterval)
                     .redirectError(errorFile.toFile())
                     .start();
             try {
@@ -38,13 +42,14 @@ class ProcessCrashTest {
         }
     }
 
-    private ProcessBuilder createWorkload(String durableIndex) {
+    private ProcessBuilder createWorkload(String durableIndex, String flushInterval) {
         return new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djava.io.tmpdir=" + directory,
                 "--class-path=" + System.getProperty("java.class.path"),
                 CrashWorkload.class.getName(),
                 directory.toString(),
-                durableIndex);
+                durableIndex,
+                flushInterval);
     }
 }

@@ -33,7 +33,7 @@ class SegmentBackendTest {
                 var cacheSlots = new CacheSlots(CachedDocuments.SLOT_COUNT)) {
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
-            var collector = new GarbageCollector(segments, compactor, sorter, epochs, SEGMENT_BYTES);
+            var collector = new GarbageCollector(segments, compactor, sorter, epochs, SEGMENT_BYTES, Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), Hashing.komihash5_0(), prefetcher, prefetcher, epochs, collector);
             var backend = new SegmentBackend(0, shared, appender, cacheSlots);

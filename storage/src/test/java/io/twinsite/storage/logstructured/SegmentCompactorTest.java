@@ -64,7 +64,7 @@ class SegmentCompactorTest {
             compactor.compactSegments(sources, 1);
 
             assertThat(sources).extracting(Segment::getLiveBytes).containsOnly(0L);
-            sources.forEach(segments::deleteSegment);
+            sources.forEach(source -> segments.retireSegment(source, 0));
             var reader = new DocumentReader(segments);
             assertThat(index.listEntries(ScanOrder.START, Integer.MAX_VALUE))
                     .map(entry -> reader.readDocument(reader.readKey(entry), entry, true))

@@ -1,0 +1,89 @@
+package io.twinsite.storage.segment;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.twinsite.storage.StorageException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of retired segments, which new segments overwrite. Deleting a file can block the whole disk for 10 ms while
+ * its blocks are discarded, which delays the write-ahead log (journal/hot-path.md). Thread-safe.
+ *
+ * <p>A spare file keeps its name, so a restart finds it as a segment without live records.
+ */
+final class SpareFiles {
+    /** One round of compaction retires up to this many segments. */
+    static final int MAX_RETAINED_COUNT = 8;
+
+    /** Above this count, freeing the space matters more than the latency. */
+    private static final int MAX_PACED_COUNT = 24;
+
+    private static final int TRUNCATION_STEP_BYTES = 512 << 10;
+    private static final int PAUSE_PER_STEP_TIME = 4;
+    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
+
+    record SpareFile(int segmentId, Path path, long sizeBytes, long retiredNanos) {}
+
+    /** Oldest first. */
+    private final List<SpareFile> files = new ArrayList<>();
+
+    synchronized void addFile(SpareFile file) {
+        files.add(file);
+    }
+
+    synchronized long getTotalBytes() {
+        return files.stream().mapToLong(SpareFile::sizeBytes).sum();
+    }
+
+    synchronized @Nullable SpareFile takeLargestFile() {
+        SpareFile largest = files.stream()
+                .max(Comparator.comparingLong(SpareFile::sizeBytes))
+                .orElse(null);
+        files.remove(largest);
+        return largest;
+    }
+
+    /** Deletes the oldest file if there are too many or it was retired by {@code cutoffNanos}, and returns it. */
+    @Nullable
+    SpareFile deleteSurplusFile(long cutoffNanos, boolean isUrgent) {
+        SpareFile file;
+        boolean isPaced;
+        synchronized (this) {
+            if (files.isEmpty()
+                    || (files.size() <= MAX_RETAINED_COUNT && files.getFirst().retiredNanos() > cutoffNanos)) {
+                return null;
+            }
+            isPaced = !isUrgent && files.size() <= MAX_PACED_COUNT;
+            file = files.removeFirst();
+        }
+        try {
+            if (isPaced) {
+                truncateInSteps(file.path());
+            }
+            Files.delete(file.path());
+        } catch (IOException exception) {
+            throw new StorageException("cannot delete segment: file=" + file.path(), exception);
+        }
+        return file;
+    }
+
+    private static void truncateInSteps(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, WRITE)) {
+            for (long size = channel.size() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
+                long startNanos = System.nanoTime();
+                channel.truncate(size);
+                LockSupport.parkNanos(
+                        Math.min(MAX_PAUSE_NANOS, (System.nanoTime() - startNanos) * PAUSE_PER_STEP_TIME));
+            }
+        }
+    }
+}

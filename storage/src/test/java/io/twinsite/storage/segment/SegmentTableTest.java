@@ -1,0 +1,102 @@
+package io.twinsite.storage.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentTableTest {
+    private static final long RETIRED_NANOS = 1000;
+
+    @TempDir
+    Path directory;
+
+    private SegmentTable segments;
+
+    @BeforeEach
+    void openTable() {
+        segments = new SegmentTable(directory);
+    }
+
+    @AfterEach
+    void closeTable() {
+        segments.close();
+    }
+
+    @Test
+    void overwritesLargestSpareFileAndDropsItsOldTail() throws IOException {
+        Segment small = writeSealedSegment("small");
+        Segment large = writeSealedSegment("the largest records");
+        segments.retireSegment(small, RETIRED_NANOS);
+        segments.retireSegment(large, RETIRED_NANOS);
+
+        Segment recycled = writeSealedSegment("new");
+
+        assertThat(recycled.getId()).isEqualTo(large.getId());
+        assertThat(recycled.getData().toArray(JAVA_BYTE)).asString(US_ASCII).isEqualTo("new");
+        assertThat(Files.readString(directory.resolve("000002.segment"))).isEqualTo("new");
+        assertThat(segments.getDiskBytes()).isEqualTo("small".length() + "new".length());
+    }
+
+    @Test
+    void scansNoOldRecordOfRecycledFileAfterCrash() {
+        segments.retireSegment(writeSealedSegment("the old records"), RETIRED_NANOS);
+        Segment recycled = segments.recycleSegment(MemorySegment.ofArray(new byte[64]));
+        appendRecord(recycled, "new");
+        long lastLocation = appendRecord(recycled, "er");
+        recycled.writeThrough(recycled.getAppendOffset(), () -> true);
+
+        closeTable();
+        openTable();
+        segments.recoverLiveRecords(consumer -> consumer.accept(lastLocation));
+
+        Segment recovered = segments.getSegment(lastLocation);
+        assertThat(recovered.getData().toArray(JAVA_BYTE)).asString(US_ASCII).startsWith("newer");
+        assertThat(recovered.getLastRecordOffset()).isEqualTo("new".length());
+    }
+
+    @Test
+    void givesIdOfSpareFileToNoOtherSegment() {
+        Segment retired = writeSealedSegment("old");
+        segments.retireSegment(retired, RETIRED_NANOS);
+
+        assertThat(segments.createSegment(MemorySegment.NULL).getId()).isNotEqualTo(retired.getId());
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS, false)).isTrue();
+        assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(retired.getId());
+    }
+
+    @Test
+    void retainsLimitedNumberOfRecentSpareFiles() {
+        Stream.generate(() -> writeSealedSegment("x".repeat(2 << 20)))
+                .limit(SpareFiles.MAX_RETAINED_COUNT + 1)
+                .toList()
+                .forEach(segment -> segments.retireSegment(segment, RETIRED_NANOS));
+
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isTrue();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isFalse();
+        File[] files = directory.toFile().listFiles();
+        assertThat(files).hasSize(SpareFiles.MAX_RETAINED_COUNT);
+    }
+
+    private Segment writeSealedSegment(String content) {
+        Segment segment = segments.recycleSegment(MemorySegment.ofArray(new byte[content.length()]));
+        appendRecord(segment, content);
+        segment.writeThrough(segment.getAppendOffset(), () -> true);
+        segment.seal();
+        return segment;
+    }
+
+    private static long appendRecord(Segment segment, String content) {
+        return segment.appendRecord(MemorySegment.ofArray(content.getBytes(US_ASCII)));
+    }
+}
