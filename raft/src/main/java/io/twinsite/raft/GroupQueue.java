@@ -16,12 +16,19 @@ final class GroupQueue {
         return size;
     }
 
-    void add(int groupId) {
-        if (!isQueued[groupId]) {
-            isQueued[groupId] = true;
-            groupIds[(head + size) % groupIds.length] = groupId;
-            size++;
+    /** Returns false if the group is already queued. */
+    boolean add(int groupId) {
+        if (isQueued[groupId]) {
+            return false;
         }
+        isQueued[groupId] = true;
+        groupIds[(head + size) % groupIds.length] = groupId;
+        size++;
+        return true;
+    }
+
+    int getFirst() {
+        return groupIds[head];
     }
 
     int removeFirst() {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * All Raft groups of one shard. Not thread-safe.
  *
  * <p>The owner delivers inputs ({@link #receive}, {@link #onBatchDurable}, {@link #tick}), lets its state machines
- * propose, and ends each turn with {@link #flush}. Entries are applied as soon as an input commits them. A turn costs
- * time only for the peers and for the groups that have work.
+ * propose, and ends each turn with {@link #flush}. A leader applies entries as soon as an input commits them, and a
+ * follower in batches ({@link ApplyQueue}). A turn costs time only for the peers and for the groups that have work.
  */
 public final class MultiRaft {
     private final RaftContext shard;
@@ -130,6 +130,8 @@ public final class MultiRaft {
         }
         shard.durability.submitWrites(shard.getNowMillis());
         shard.peers.flush();
+        shard.applyQueue.drainDueGroups(
+                shard.getNowMillis(), groupId -> openGroup(groupId).applyDelayedEntries());
     }
 
     /**

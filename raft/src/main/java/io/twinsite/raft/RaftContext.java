@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.NodeClock;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,11 @@ final class RaftContext {
 
     /** The groups that the next flush visits. */
     final GroupQueue dirtyGroups;
+
+    final ApplyQueue applyQueue;
+
+    /** Holds each outgoing frame while the transport copies it. */
+    final ByteWriter frameWriter = new ByteWriter();
 
     final Budget cacheBytes;
     final Budget readBackBytes = new Budget(ReadBackRate.MAX_BYTES_PER_TICK);
@@ -64,6 +70,7 @@ final class RaftContext {
         this.host = host;
         this.durability = new DurabilityQueue(logStore);
         this.dirtyGroups = new GroupQueue(settings.groupIdLimit());
+        this.applyQueue = new ApplyQueue(settings.groupIdLimit());
         this.cacheBytes = new Budget(settings.entryCacheBytes());
         this.snapshotBytes = new Budget(getSnapshotBytes(settings.getHeartbeatIntervalMillis()));
         this.snapshotExports = new Budget(settings.maxConcurrentSnapshots());

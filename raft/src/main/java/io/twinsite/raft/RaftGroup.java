@@ -155,7 +155,7 @@ final class RaftGroup implements ReplicatedLog {
         if (isMuted) {
             return true;
         }
-        if (replica.hasApplicableEntries()) {
+        if (replica.hasApplicableEntries() && !tryDelayApply()) {
             onLogProgress();
             markDirty();
         }
@@ -380,8 +380,27 @@ final class RaftGroup implements ReplicatedLog {
     private void onLogProgress() {
         if (leader != null) {
             leader.onLogProgress();
-            return;
+        } else if (!tryDelayApply()) {
+            applyAsFollower();
         }
+    }
+
+    private boolean tryDelayApply() {
+        boolean isDelayed = leader == null && replica.mayDelayApply();
+        if (isDelayed) {
+            shard.applyQueue.addGroup(replica.groupId, shard.getNowMillis());
+        }
+        return isDelayed;
+    }
+
+    /** Applies the entries that waited in the {@link ApplyQueue}. */
+    void applyDelayedEntries() {
+        if (leader == null && !isMuted) {
+            applyAsFollower();
+        }
+    }
+
+    private void applyAsFollower() {
         replica.applyCommittedEntries(shard.followerReplayBytes);
         boolean isReplayBehind = replica.hasApplicableEntries() && !shard.cacheBytes.isAvailable();
         replica.log.evictThrough(isReplayBehind ? replica.getCommitIndex() : replica.getAppliedIndex());

@@ -179,6 +179,14 @@ final class Replica {
         return hasApplicableEntries() && !log.isCached(appliedIndex + 1);
     }
 
+    /** Returns whether the applicable entries are few and cached, so that a follower may let them wait. */
+    boolean mayDelayApply() {
+        return hasApplicableEntries()
+                && commitIndex - appliedIndex < ApplyQueue.MAX_DELAYED_ENTRY_COUNT
+                && log.isCached(appliedIndex + 1)
+                && shard.cacheBytes.isAvailable();
+    }
+
     void applyCommittedEntries(Budget replayBytes) {
         while (hasApplicableEntries()) {
             LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayBytes);

@@ -27,9 +27,21 @@ class ReplicationTest {
         long expectedReadCount = leader.getLogReadCount() + follower.getLogReadCount();
         long value = cluster.commitValues(0, 1);
 
+        long commitIndex = cluster.getStatus(1, 0).commitIndex();
+
+        assertThat(cluster.waitUntil(() -> cluster.getStatus(3, 0).commitIndex() == commitIndex))
+                .isBetween(30L, 55L);
+        assertThat(cluster.waitUntil(() -> cluster.getValues(3, 0).contains(value)))
+                .isBetween(ApplyQueue.DELAY_MILLIS - 15, ApplyQueue.DELAY_MILLIS + 15);
+        assertThat(leader.getLogReadCount() + follower.getLogReadCount()).isEqualTo(expectedReadCount);
+    }
+
+    @Test
+    void appliesFullBatchOnFollowerAsSoonAsItCommits() {
+        long value = cluster.commitValues(0, ApplyQueue.MAX_DELAYED_ENTRY_COUNT);
+
         assertThat(cluster.waitUntil(() -> cluster.getValues(3, 0).contains(value)))
                 .isBetween(30L, 55L);
-        assertThat(leader.getLogReadCount() + follower.getLogReadCount()).isEqualTo(expectedReadCount);
     }
 
     @Test
