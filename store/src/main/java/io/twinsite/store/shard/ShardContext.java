@@ -31,6 +31,7 @@ public final class ShardContext {
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
     private final BackgroundQueue backgroundQueue;
+    private final ProposalDelays proposalDelays;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
 
@@ -56,6 +57,7 @@ public final class ShardContext {
         this.timers = new TimerQueue(clock);
         this.admission = new AdmissionControl(settings, storage, counters);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
+        this.proposalDelays = new ProposalDelays(settings.busyEffectsPerSecond());
         this.changeRing = new ChangeRing(settings.changeFeedBytes());
     }
 
@@ -71,6 +73,7 @@ public final class ShardContext {
     /** Ends a turn: runs background work, then lets each changed partition propose one entry. Call it before Raft's flush. */
     public void flush() {
         backgroundQueue.runTasks();
+        proposalDelays.runDueActions(clock.getMonotonicNanos());
         while (!flushActions.isEmpty()) {
             flushActions.remove().run();
         }
@@ -148,6 +151,10 @@ public final class ShardContext {
 
     public BackgroundQueue getBackgroundQueue() {
         return backgroundQueue;
+    }
+
+    public ProposalDelays getProposalDelays() {
+        return proposalDelays;
     }
 
     public BacklogBudget getBacklogBudget() {
