@@ -80,7 +80,7 @@ public final class Shard implements AutoCloseable {
                 clock,
                 environment.random(),
                 new WalLogStore(environment.wal().getShard(shardIndex)),
-                (node, frame) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, frame),
+                (node, buffer, length) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, buffer, length),
                 new PartitionHost());
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
     }
@@ -136,15 +136,19 @@ public final class Shard implements AutoCloseable {
         }
     }
 
-    /** Handles a peer's frame, or throws {@link MalformedDataException}, after which the frame counts as lost. */
-    public void receiveFrame(NodeId sender, FrameKind kind, byte[] frame) {
+    /**
+     * Handles a peer's frame, which is the first {@code length} bytes. Keeps no reference to {@code buffer}.
+     *
+     * @throws MalformedDataException if the frame is malformed, which then counts as lost
+     */
+    public void receiveFrame(NodeId sender, FrameKind kind, byte[] buffer, int length) {
         boolean isSameSite = sender.site() == settings.self().site();
         if (kind == FrameKind.RAFT && isSameSite) {
-            raft.receive(sender.number(), frame, 0, frame.length);
+            raft.receive(sender.number(), buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
-            replicator.receive(sender.number(), frame, 0, frame.length);
+            replicator.receive(sender.number(), buffer, 0, length);
         } else if (kind == FrameKind.ANNOUNCEMENT) {
-            var announcement = Announcement.decode(frame, partitions.length);
+            var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement);
             if (isSameSite) {
                 clockMonitor.recordPeerClock(sender.number(), announcement.wallMillis());

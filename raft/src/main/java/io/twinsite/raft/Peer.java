@@ -1,7 +1,6 @@
 package io.twinsite.raft;
 
 import io.twinsite.model.ByteWriter;
-import java.util.Arrays;
 
 /**
  * The link to one other node, shared by all groups: its outgoing frame and its failure detector.
@@ -39,7 +38,7 @@ final class Peer {
     private final RaftContext shard;
     private final Listener listener;
     private final SilenceTimeout silenceTimeout;
-    private final ByteWriter headerWriter = new ByteWriter();
+
     private ByteWriter envelopeWriter = new ByteWriter();
 
     private long bootNonce;
@@ -176,7 +175,8 @@ final class Peer {
     private void sendFragment(int offset, int length) {
         sentSequence++;
         boolean isLastFragment = offset + length == envelopeWriter.getSize();
-        headerWriter.clear();
+        ByteWriter frame = shard.frameWriter;
+        frame.clear();
         new FrameHeader(
                         shard.bootNonce,
                         bootNonce,
@@ -185,10 +185,9 @@ final class Peer {
                         shard.acceptsLeadership(),
                         offset,
                         isLastFragment)
-                .writeTo(headerWriter);
-        byte[] frame = Arrays.copyOf(headerWriter.getBuffer(), headerWriter.getSize() + length);
-        System.arraycopy(envelopeWriter.getBuffer(), offset, frame, headerWriter.getSize(), length);
-        shard.transport.send(nodeId, frame);
+                .writeTo(frame);
+        frame.writeRaw(envelopeWriter.getBuffer(), offset, length);
+        shard.transport.send(nodeId, frame.getBuffer(), frame.getSize());
     }
 
     private void onNonceChanged(long nonce) {

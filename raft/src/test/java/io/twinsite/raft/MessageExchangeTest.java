@@ -158,8 +158,8 @@ class MessageExchangeTest {
         }
     }
 
-    private void recordFrame(int receiverId, byte[] frame) {
-        var reader = new ByteReader(frame);
+    private void recordFrame(int receiverId, byte[] buffer, int length) {
+        var reader = new ByteReader(buffer, 0, length);
         lastHeaders.put(receiverId, FrameHeader.readFrom(reader));
         Envelope.readAll(reader, SETTINGS).forEach(envelope -> replies.add(envelope.message()));
     }

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +45,8 @@ final class SimulatedNode implements RaftHost {
                 cluster.loop,
                 cluster.random,
                 disk.logStore(),
-                (receiverId, frame) -> cluster.network.sendFrame(nodeId, receiverId, frame),
+                (receiverId, buffer, length) ->
+                        cluster.network.sendFrame(nodeId, receiverId, Arrays.copyOf(buffer, length)),
                 this);
         raft.openStoredGroups();
         if (SimulatedCluster.INITIAL_VOTERS.contains(nodeId)) {

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
+import java.util.Arrays;
 
 class PeerFuzzTest {
     private static final int MAX_PAYLOAD_BYTES = 1024;
@@ -25,8 +26,9 @@ class PeerFuzzTest {
             return;
         }
         var handshake = new PeerHandshake(IDENTITY, null, _ -> {});
-        var decoder =
-                new FrameDecoder(MAX_PAYLOAD_BYTES, (payload, _) -> assertNull(handshake.receiveMessage(payload)));
+        var decoder = new FrameDecoder(
+                MAX_PAYLOAD_BYTES,
+                (_, buffer, length) -> assertNull(handshake.receiveMessage(Arrays.copyOf(buffer, length))));
         try {
             Preamble.decodeLaneIndex(input);
             while (input.isReadable()) {

@@ -15,7 +15,7 @@ final class LeaderAnnouncerTest implements NodeClock {
     private static final NodeId PEER = new NodeId(Site.EAST, 2);
 
     private final LeaderDirectory directory = new LeaderDirectory(Site.EAST, 1);
-    private final LeaderAnnouncer announcer = new LeaderAnnouncer(SELF, this, (_, _, _) -> {}, directory);
+    private final LeaderAnnouncer announcer = new LeaderAnnouncer(SELF, this, (_, _, _, _) -> {}, directory);
     private long nowNanos;
 
     @Override

@@ -1,47 +1,73 @@
 package io.twinsite.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.twinsite.model.ByteWriter;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ProblemCode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 
 /** The body of a JSON Lines response. Writing blocks while the client is slow, so at most one chunk is buffered. */
 public final class LineStream {
     private static final int CHUNK_BYTES = 64 << 10;
 
     private final Channel channel;
-    private ByteWriter chunk = new ByteWriter();
+    private final ByteBuf chunk = Unpooled.buffer();
+    private final JsonGenerator generator;
+    private final SequenceWriter values;
 
     LineStream(Channel channel) {
         this.channel = channel;
+        try {
+            OutputStream output = new ByteBufOutputStream(chunk);
+            generator = ApiJson.MAPPER.createGenerator(output);
+            values = ApiJson.MAPPER
+                    .writer()
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .withRootValueSeparator("")
+                    .writeValues(generator);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     public void writeLine(Object value) {
-        byte[] json = ApiJson.toBytes(value);
-        chunk.writeRaw(json, 0, json.length);
+        try {
+            values.write(value);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
         endLine();
     }
 
     /** Writes a line terminator, which by itself makes an empty line. */
     public void endLine() {
-        chunk.writeByte('\n');
-        if (chunk.getSize() >= CHUNK_BYTES) {
+        try {
+            generator.flush();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        if (chunk.writeByte('\n').readableBytes() >= CHUNK_BYTES) {
             flush();
         }
     }
 
     /** Sends the buffered lines. Throws if the client has disconnected, even if there are none. */
     public void flush() {
-        if (chunk.getSize() > 0) {
-            ByteBuf content = Unpooled.wrappedBuffer(chunk.getBuffer(), 0, chunk.getSize());
-            chunk = new ByteWriter();
-            channel.writeAndFlush(new DefaultHttpContent(content))
+        if (chunk.isReadable()) {
+            // The chunk is reused, because the write has completed when this returns.
+            channel.writeAndFlush(new DefaultHttpContent(chunk.retainedSlice()))
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
                     .awaitUninterruptibly();
+            chunk.clear().capacity(Math.min(chunk.capacity(), 2 * CHUNK_BYTES));
         }
         if (!channel.isActive()) {
             throw new ApiException(ProblemCode.UNAVAILABLE, "the client closed the connection");

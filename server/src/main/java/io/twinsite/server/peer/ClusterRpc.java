@@ -8,6 +8,7 @@ import io.twinsite.node.FrameKind;
 import io.twinsite.node.NodeId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,8 @@ public final class ClusterRpc implements PeerListener {
     }
 
     @Override
-    public void onFrame(PeerConnection connection, FrameKind kind, byte[] frame) {
+    public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
+        byte[] frame = Arrays.copyOf(buffer, length);
         switch (kind) {
             case RPC_REQUEST -> receiveRequest(connection, new ByteReader(frame));
             case RPC_RESPONSE -> receiveResponse(frame);
@@ -112,7 +114,7 @@ public final class ClusterRpc implements PeerListener {
         writer.writeVarLong(callId);
         writer.writeString(method);
         writer.writeBytes(request);
-        if (!lane.sendFrame(target, FrameKind.RPC_REQUEST, writer.toByteArray())) {
+        if (!lane.sendFrame(target, FrameKind.RPC_REQUEST, writer.getBuffer(), writer.getSize())) {
             failCall(callId, "is unreachable", false);
         }
     }
@@ -123,7 +125,7 @@ public final class ClusterRpc implements PeerListener {
         byte[] request = reader.readBytes();
         handlerExecutor.execute(() -> {
             byte[] response = runHandler(callId, method, request);
-            eventLoop.execute(() -> connection.sendFrame(FrameKind.RPC_RESPONSE, response));
+            eventLoop.execute(() -> connection.sendFrame(FrameKind.RPC_RESPONSE, response, response.length));
         });
     }
 

@@ -3,20 +3,29 @@ package io.twinsite.server.peer;
 import io.netty.buffer.ByteBuf;
 import io.twinsite.model.MalformedDataException;
 import java.nio.ByteBuffer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into frames of length (4 bytes), code (1 byte) and payload. Copies each payload once. */
 final class FrameDecoder {
     static final int HEADER_BYTES = Integer.BYTES + 1;
 
+    /** A larger payload gets its own buffer, so that a connection retains little memory. */
+    private static final int MAX_REUSED_BYTES = 64 << 10;
+
+    /** Receives the first {@code length} bytes of {@code buffer}, which the next frame overwrites. */
+    @FunctionalInterface
+    interface FrameConsumer {
+        void acceptFrame(int code, byte[] buffer, int length);
+    }
+
     private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    private final ObjIntConsumer<byte[]> frameConsumer;
+    private final FrameConsumer frameConsumer;
+    private byte[] reusedBuffer = {};
     private int maxPayloadBytes;
     private byte @Nullable [] payload;
     private int payloadPosition;
 
-    FrameDecoder(int maxPayloadBytes, ObjIntConsumer<byte[]> frameConsumer) {
+    FrameDecoder(int maxPayloadBytes, FrameConsumer frameConsumer) {
         this.maxPayloadBytes = maxPayloadBytes;
         this.frameConsumer = frameConsumer;
     }
@@ -31,13 +40,14 @@ final class FrameDecoder {
             if (target == null) {
                 return;
             }
-            int length = Math.min(input.readableBytes(), target.length - payloadPosition);
+            int payloadLength = header.getInt(0);
+            int length = Math.min(input.readableBytes(), payloadLength - payloadPosition);
             input.readBytes(target, payloadPosition, length);
             payloadPosition += length;
-            if (payloadPosition == target.length) {
+            if (payloadPosition == payloadLength) {
                 payload = null;
                 payloadPosition = 0;
-                frameConsumer.accept(target, header.clear().get(Integer.BYTES));
+                frameConsumer.acceptFrame(header.clear().get(Integer.BYTES), target, payloadLength);
             }
         }
     }
@@ -54,7 +64,10 @@ final class FrameDecoder {
             throw new MalformedDataException(
                     "peer frame is too large: payload_bytes=%d, limit=%d".formatted(length, maxPayloadBytes));
         }
-        payload = new byte[length];
+        payload = length <= reusedBuffer.length ? reusedBuffer : new byte[length];
+        if (length <= MAX_REUSED_BYTES) {
+            reusedBuffer = payload;
+        }
         return payload;
     }
 }

@@ -10,6 +10,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.twinsite.node.FrameKind;
 import io.twinsite.node.NodeId;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,8 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.listener = listener;
         this.refusalLog = refusalLog;
         this.onAuthenticated = onAuthenticated;
-        handshake = new PeerHandshake(identity, dialedPeer, message -> writeFrame(CONTROL_CODE, message));
+        handshake =
+                new PeerHandshake(identity, dialedPeer, message -> writeFrame(CONTROL_CODE, message, message.length));
     }
 
     public NodeId getPeer() {
@@ -63,11 +65,11 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Returns false, and drops the frame, if the connection is closed or its send buffer is full. */
-    boolean sendFrame(FrameKind kind, byte[] frame) {
+    boolean sendFrame(FrameKind kind, byte[] buffer, int length) {
         if (!channel.isWritable()) {
             return false;
         }
-        writeFrame(kind.getCode(), frame);
+        writeFrame(kind.getCode(), buffer, length);
         return true;
     }
 
@@ -94,7 +96,7 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             if (idle.state() == IdleState.READER_IDLE) {
                 close();
             } else if (peer != null) {
-                writeFrame(CONTROL_CODE, new byte[0]);
+                writeFrame(CONTROL_CODE, new byte[0], 0);
             }
         }
     }
@@ -105,21 +107,21 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         refusalLog.closeChannel(channel, cause);
     }
 
-    private void receiveFrame(byte[] payload, int code) {
+    private void receiveFrame(int code, byte[] buffer, int length) {
         if (peer == null) {
-            peer = handshake.receiveMessage(payload);
+            peer = handshake.receiveMessage(Arrays.copyOf(buffer, length));
             if (peer != null) {
                 decoder.setMaxPayloadBytes(MAX_FRAME_BYTES);
                 onAuthenticated.accept(this);
             }
         } else if (code != CONTROL_CODE) {
-            listener.onFrame(this, FrameKind.fromCode(code), payload);
+            listener.onFrame(this, FrameKind.fromCode(code), buffer, length);
         }
     }
 
-    private void writeFrame(int code, byte[] payload) {
-        ByteBuf buffer = channel.alloc().ioBuffer(FrameDecoder.HEADER_BYTES + payload.length);
-        buffer.writeInt(payload.length).writeByte(code).writeBytes(payload);
+    private void writeFrame(int code, byte[] payload, int length) {
+        ByteBuf buffer = channel.alloc().ioBuffer(FrameDecoder.HEADER_BYTES + length);
+        buffer.writeInt(length).writeByte(code).writeBytes(payload, 0, length);
         var _ = channel.writeAndFlush(buffer, channel.voidPromise());
     }
 }

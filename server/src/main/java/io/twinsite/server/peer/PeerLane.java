@@ -49,9 +49,9 @@ public final class PeerLane {
     }
 
     /** Returns false if the frame was certainly not sent. */
-    public boolean sendFrame(NodeId peer, FrameKind kind, byte[] frame) {
+    public boolean sendFrame(NodeId peer, FrameKind kind, byte[] buffer, int length) {
         PeerConnection connection = connections.get(peer);
-        return connection != null && connection.sendFrame(kind, frame);
+        return connection != null && connection.sendFrame(kind, buffer, length);
     }
 
     EventLoop getEventLoop() {

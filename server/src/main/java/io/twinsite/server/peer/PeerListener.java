@@ -5,8 +5,8 @@ import io.twinsite.node.NodeId;
 
 /** Receives a lane's events on the lane's event loop. */
 public interface PeerListener {
-    /** Takes ownership of {@code frame}. An exception closes {@code connection}. */
-    void onFrame(PeerConnection connection, FrameKind kind, byte[] frame);
+    /** Takes the first {@code length} bytes of {@code buffer}, which is reused. An exception closes {@code connection}. */
+    void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length);
 
     /** Signals that frames can now be sent to {@code peer}. */
     default void onConnected(NodeId peer) {}

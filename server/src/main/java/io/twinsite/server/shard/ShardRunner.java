@@ -104,11 +104,11 @@ public final class ShardRunner implements PeerListener {
     }
 
     @Override
-    public void onFrame(PeerConnection connection, FrameKind kind, byte[] frame) {
-        pacer.countFrame(frame.length);
+    public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
+        pacer.countFrame(length);
         scheduleFlush();
         try {
-            shard.receiveFrame(connection.getPeer(), kind, frame);
+            shard.receiveFrame(connection.getPeer(), kind, buffer, length);
         } catch (MalformedDataException e) {
             // The sender is at fault, so only its connection closes.
             throw e;

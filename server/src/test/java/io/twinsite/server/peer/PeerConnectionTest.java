@@ -32,15 +32,15 @@ final class PeerConnectionTest implements PeerListener {
         startConnection(acceptorChannel, ACCEPTOR, null);
         exchangeBytes();
 
-        dialer.sendFrame(FrameKind.RAFT, new byte[1]);
-        dialer.sendFrame(FrameKind.RAFT, new byte[1]);
+        dialer.sendFrame(FrameKind.RAFT, new byte[1], 1);
+        dialer.sendFrame(FrameKind.RAFT, new byte[1], 1);
         exchangeBytes();
 
         assertThat(receivedFrameCount).isEqualTo(1);
     }
 
     @Override
-    public void onFrame(PeerConnection connection, FrameKind kind, byte[] frame) {
+    public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
         receivedFrameCount++;
         throw new MalformedDataException("the test refuses every frame");
     }

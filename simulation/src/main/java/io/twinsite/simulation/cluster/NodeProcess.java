@@ -11,6 +11,7 @@ import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.shard.StoreCounter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -120,7 +121,8 @@ public final class NodeProcess {
     }
 
     private Shard openShard(int shardIndex, NodeClock clock) {
-        ShardTransport transport = (target, kind, frame) -> cluster.sendFrame(node, target, shardIndex, kind, frame);
+        ShardTransport transport = (target, kind, buffer, length) ->
+                cluster.sendFrame(node, target, shardIndex, kind, Arrays.copyOf(buffer, length));
         var environment = new ShardEnvironment(
                 clock, scheduler.getRandom().split(), wal, node.getDisks().engine(), dictionaries, transport, leaders);
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId()), environment);

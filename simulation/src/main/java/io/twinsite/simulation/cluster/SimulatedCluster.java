@@ -125,7 +125,7 @@ public final class SimulatedCluster {
         sendToProcess(
                 sender,
                 getNode(target),
-                process -> process.deliverInput(shardIndex, shard -> shard.receiveFrame(sender.getId(), kind, frame)));
+                process -> process.deliverInput(shardIndex, shard -> deliverFrame(shard, sender.getId(), kind, frame)));
     }
 
     /** Sends {@code notification} through the network to every shard of every other node. */
@@ -144,5 +144,12 @@ public final class SimulatedCluster {
                 onArrival.accept(process);
             }
         });
+    }
+
+    // As in the server, the buffer is longer than the frame, and is overwritten afterwards.
+    private static void deliverFrame(Shard shard, NodeId sender, FrameKind kind, byte[] frame) {
+        byte[] buffer = Arrays.copyOf(frame, frame.length + 1);
+        shard.receiveFrame(sender, kind, buffer, frame.length);
+        Arrays.fill(buffer, (byte) -1);
     }
 }
