@@ -82,7 +82,6 @@ public record ClusterSettings(
         return defaults.withRetentions(Duration.ofMillis(scheduler.pickElement(List.of(1, 500, 60_000))), null)
                 .withMemoryBudgets(scheduler.drawBoolean(0.2) ? 8 << 10 : defaults.maxPendingBytes(), 64 << 10)
                 .withEntryFragmentBytes(scheduler.drawBoolean(0.4) ? 1 << 10 : defaults.entryFragmentBytes())
-                .withBusyEffectsPerSecond(scheduler.drawBoolean(0.5) ? 0 : defaults.busyEffectsPerSecond())
                 .withBacklogBudget(scheduler.drawBoolean(0.2) ? 2 << 10 : defaults.backlogBudgetBytes());
     }
 }

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's newest state during one leadership: the committed state plus the effects that are not yet committed.
  *
- * <p>Changes accumulate in an open entry, which commits atomically. It is proposed at the end of the turn, unless nothing
- * awaits it and {@link io.twinsite.store.shard.ProposalDelays} lets it wait.
+ * <p>Changes accumulate in an open entry, which is proposed at the end of the turn and commits atomically.
  */
 public final class LeaderState {
     /** The approximate heap that an unanswered request retains besides its body. */
@@ -42,7 +41,7 @@ public final class LeaderState {
     private final PartitionHeader header = new PartitionHeader();
     private final PartitionHeader proposedHeader = new PartitionHeader();
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
-    private final Runnable proposeAction = this::proposeOrDelayOpenEntry;
+    private final Runnable proposeAction = this::proposeOpenEntry;
     private @Nullable PendingEntry openEntry;
     private boolean isClosed;
 
@@ -51,11 +50,6 @@ public final class LeaderState {
         final List<CommitListener> listeners = new ArrayList<>(2);
         long sizeBytes;
         int encodedBytes;
-
-        /** Whether the entry stayed open after a flush, and no flush action is scheduled for it. */
-        boolean isDelayed;
-
-        boolean isProposed;
     }
 
     public LeaderState(AppliedState committed, ReplicatedLog log) {
@@ -136,7 +130,6 @@ public final class LeaderState {
         entry.effects.add(effect);
         chargeBytes(entry, EntryCodec.estimateSizeBytes(effect));
         overlay.addEffect(effect);
-        context.getProposalDelays().countEffects(1);
     }
 
     public long getValue(HeaderField field) {
@@ -256,28 +249,6 @@ public final class LeaderState {
     private void chargeBytes(PendingEntry entry, int sizeBytes) {
         entry.sizeBytes += sizeBytes;
         context.getAdmission().addPendingBytes(sizeBytes);
-        if (entry.isDelayed && !mayDelayEntry(entry)) {
-            entry.isDelayed = false;
-            context.runAtFlush(proposeAction);
-        }
-    }
-
-    private boolean mayDelayEntry(PendingEntry entry) {
-        return entry.listeners.isEmpty() && context.getProposalDelays().allowsDelay(entry.sizeBytes);
-    }
-
-    private void proposeOrDelayOpenEntry() {
-        var entry = openEntry;
-        if (entry == null || !mayDelayEntry(entry)) {
-            proposeOpenEntry();
-            return;
-        }
-        entry.isDelayed = true;
-        context.getProposalDelays().runAfterDelay(() -> {
-            if (!entry.isProposed) {
-                proposeOpenEntry();
-            }
-        });
     }
 
     private void proposeOpenEntry() {
@@ -286,8 +257,6 @@ public final class LeaderState {
             return;
         }
         openEntry = null;
-        entry.isDelayed = false;
-        entry.isProposed = true;
         var writer = context.getScratchWriter(entry.sizeBytes);
         EntryCodec.writeEntry(proposedHeader, header, entry.effects, writer);
         proposedHeader.copyFrom(header);

@@ -31,7 +31,6 @@ public final class ShardContext {
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
     private final BackgroundQueue backgroundQueue;
-    private final ProposalDelays proposalDelays;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
 
@@ -57,7 +56,6 @@ public final class ShardContext {
         this.timers = new TimerQueue(clock);
         this.admission = new AdmissionControl(settings, storage, counters);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
-        this.proposalDelays = new ProposalDelays(settings.busyEffectsPerSecond());
         this.changeRing = new ChangeRing(settings.changeFeedBytes());
     }
 
@@ -73,7 +71,6 @@ public final class ShardContext {
     /** Ends a turn: runs background work, then lets each changed partition propose one entry. Call it before Raft's flush. */
     public void flush() {
         backgroundQueue.runTasks();
-        proposalDelays.runDueActions(clock.getMonotonicNanos());
         while (!flushActions.isEmpty()) {
             flushActions.remove().run();
         }
@@ -151,10 +148,6 @@ public final class ShardContext {
 
     public BackgroundQueue getBackgroundQueue() {
         return backgroundQueue;
-    }
-
-    public ProposalDelays getProposalDelays() {
-        return proposalDelays;
     }
 
     public BacklogBudget getBacklogBudget() {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param changeFeedBytes the memory for recent changes
  * @param backlogBudgetBytes the size of all replicas' mutation logs above which replaced bodies are discarded
  * @param entryFragmentBytes the size above which an entry is split into several Raft entries
- * @param busyEffectsPerSecond the leaders' rate of effects from which {@link ProposalDelays} delays entries
  */
 public record StoreSettings(
         Duration tombstoneRetention,
@@ -27,8 +26,7 @@ public record StoreSettings(
         long minFreeDiskBytes,
         int changeFeedBytes,
         long backlogBudgetBytes,
-        int entryFragmentBytes,
-        int busyEffectsPerSecond) {
+        int entryFragmentBytes) {
     public static final StoreSettings DEFAULTS = new StoreSettings(
             Duration.ofDays(3),
             null,
@@ -38,8 +36,7 @@ public record StoreSettings(
             256 << 20,
             16 << 20,
             4L << 30,
-            512 << 10,
-            16_000);
+            512 << 10);
 
     public StoreSettings withRetentions(Duration newTombstoneRetention, @Nullable Duration newConflictRetention) {
         return createCopy(copy -> {
@@ -67,10 +64,6 @@ public record StoreSettings(
         return createCopy(copy -> copy.entryFragmentBytes = newFragmentBytes);
     }
 
-    public StoreSettings withBusyEffectsPerSecond(int newRate) {
-        return createCopy(copy -> copy.busyEffectsPerSecond = newRate);
-    }
-
     private StoreSettings createCopy(Consumer<MutableCopy> modifier) {
         var copy = new MutableCopy();
         modifier.accept(copy);
@@ -83,8 +76,7 @@ public record StoreSettings(
                 minFreeDiskBytes,
                 copy.changeFeedBytes,
                 copy.backlogBudgetBytes,
-                copy.entryFragmentBytes,
-                copy.busyEffectsPerSecond);
+                copy.entryFragmentBytes);
     }
 
     private final class MutableCopy {
@@ -98,6 +90,5 @@ public record StoreSettings(
         int changeFeedBytes = changeFeedBytes();
         long backlogBudgetBytes = backlogBudgetBytes();
         int entryFragmentBytes = entryFragmentBytes();
-        int busyEffectsPerSecond = busyEffectsPerSecond();
     }
 }
