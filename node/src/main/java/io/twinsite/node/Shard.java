@@ -101,9 +101,15 @@ public final class Shard implements AutoCloseable {
         announcer.setMembers(members);
     }
 
-    /** See {@link io.twinsite.storage.DocumentTable#prefetchDocument}. */
+    /**
+     * See {@link DocumentTable#prefetchDocument}. Loads nothing for a request that would be refused, so that its refusal
+     * is cheap and immediate.
+     */
     public boolean prefetchDocument(Key key, Runnable onLoaded) {
-        return getDocuments(key).prefetchDocument(key, onLoaded);
+        Partition partition = partitions[key.getPartition(partitions.length)];
+        return partition != null
+                && partition.isAcceptingRequests()
+                && getDocuments(key).prefetchDocument(key, onLoaded);
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */

@@ -48,6 +48,11 @@ final class GroupLog {
         return entry.payload().length + ENTRY_OVERHEAD_BYTES;
     }
 
+    /** Returns the charge for reading an entry with {@code payload} from the log store. */
+    static long getReadBackBytes(byte[] payload) {
+        return (long) payload.length + READ_OVERHEAD_BYTES;
+    }
+
     long getBaseIndex() {
         return baseIndex;
     }
@@ -115,7 +120,7 @@ final class GroupLog {
             return null;
         }
         LogEntry entry = store.readEntry(groupId, index);
-        readBackBytes.acquire((long) entry.payload().length + READ_OVERHEAD_BYTES);
+        readBackBytes.acquire(getReadBackBytes(entry.payload()));
         return entry;
     }
 

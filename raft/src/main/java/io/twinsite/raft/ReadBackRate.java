@@ -1,8 +1,8 @@
 package io.twinsite.raft;
 
 /**
- * Sets how many bytes a shard may read back from its log per tick. A late tick means that the shard's thread is
- * saturated, so the rate then falls, and a follower's catch-up leaves time for current requests.
+ * Sets how many bytes a shard may read back from its log per tick, beyond those that its leaders append. A late tick
+ * means that the shard's thread is saturated, so the rate then falls, and a catch-up leaves time for current requests.
  */
 final class ReadBackRate {
     static final int MAX_BYTES_PER_TICK = 2 << 20;

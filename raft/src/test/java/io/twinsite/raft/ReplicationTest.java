@@ -79,6 +79,19 @@ class ReplicationTest {
     }
 
     @Test
+    void finishesCatchUpWhileSaturatedLeaderAppendsFasterThanMinimumReadBackRate() {
+        var loadedCluster = SimulatedCluster.startConverged(3, RaftSettings.createDefault(1));
+        int outageTickCount = 40;
+        loadedCluster.getNode(3).killProcess();
+        IntStream.range(0, outageTickCount).forEach(_ -> runSaturatedTick(loadedCluster));
+
+        loadedCluster.getNode(3).startProcess();
+        IntStream.range(0, 3 * outageTickCount).forEach(_ -> runSaturatedTick(loadedCluster));
+
+        assertThat(loadedCluster.getStatus(1, 0).followers()).allMatch(FollowerStatus::isCaughtUp);
+    }
+
+    @Test
     void confirmsReadsOfOneTurnWithOneRoundTrip() {
         cluster.network.byteCount = 0;
 
@@ -215,6 +228,17 @@ class ReplicationTest {
         cluster.waitUntilConverged();
         cluster.getRunningNodes().forEach(node -> node.compactLogs(false));
         follower.startProcess();
+    }
+
+    /** Makes node 1's next tick late, and appends twice what {@link ReadBackRate#MIN_BYTES_PER_TICK} reads back. */
+    private static void runSaturatedTick(SimulatedCluster loadedCluster) {
+        SimulatedNode node = loadedCluster.getNode(1);
+        int entryCount = 100;
+        for (int index = 0; index < entryCount; index++) {
+            node.stateMachines.get(0).proposeValue(2 * ReadBackRate.MIN_BYTES_PER_TICK / entryCount);
+        }
+        node.pauseProcess(45);
+        loadedCluster.loop.advanceTime(50);
     }
 
     private static void setSyncMillis(SimulatedNode node, int syncMillis) {

@@ -47,6 +47,13 @@ public final class Partition implements StateMachine {
         }
     }
 
+    /** Returns false if {@link #submit} would now refuse a request that releases no lock, without reading its document. */
+    public boolean isAcceptingRequests() {
+        return !state.getContext().getAdmission().isRequestLimitReached()
+                && leader != null
+                && !log.isTransferringLeadership();
+    }
+
     /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */
     public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
         if (leader == null || log.isTransferringLeadership()) {
@@ -142,6 +149,8 @@ public final class Partition implements StateMachine {
         } else if (leader != null) {
             leader.getState().onFragmentCommitted();
         } else if (entry != null) {
+            // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
+            state.getClock().addProcessUptime(log.getRecoveredIndex());
             state.applyEntry(index, entry, null);
         }
     }

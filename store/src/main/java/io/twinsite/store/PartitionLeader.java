@@ -132,10 +132,13 @@ final class PartitionLeader {
         if (merge.isRebuilding()) {
             return REBUILDING;
         }
+        var admission = context.getAdmission();
+        // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
+        if (admission.isRequestLimitReached() && !locks.isReleaseByHolder(request)) {
+            return admission.refuseExcessRequest();
+        }
         boolean addsData = request instanceof Request.Write || request instanceof Request.Lock;
-        return addsData
-                ? context.getAdmission().checkWrite()
-                : context.getAdmission().checkRead();
+        return addsData ? admission.checkWrite() : admission.checkRead();
     }
 
     // After a read-index the committed state holds every acknowledged write, so a read need not wait for later ones.

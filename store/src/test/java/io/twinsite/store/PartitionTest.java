@@ -16,9 +16,11 @@ import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.api.Update;
 import io.twinsite.store.shard.AdmissionControl;
+import io.twinsite.store.testing.Reply;
 import io.twinsite.store.testing.TestSite;
 import io.twinsite.store.testing.TestStream;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PartitionTest {
@@ -169,6 +171,52 @@ class PartitionTest {
             assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED);
             assertThat(failure.message()).contains("active_requests=4096", "limit=4096");
             assertThat(east.getBody(KEY)).isEqualTo(round + "-2047");
+        }
+    }
+
+    @Test
+    void admitsOnlyTheHoldersReleasesBeyondActiveLimit() {
+        var unlockedKey = Key.of("pallet-8");
+        east.putDocument(KEY, "initial");
+        east.putDocument(unlockedKey, "initial");
+        long writeToken = east.lockDocument(KEY);
+        long unlockToken = east.lockDocument(unlockedKey);
+        var deferredReply = east.submitRequest(createPut(unlockedKey, "deferred"));
+        fillActiveRequests();
+
+        var refusedReplies = List.of(
+                east.submitRequest(createPut(KEY, "no token")),
+                east.submitRequest(createPut(KEY, "wrong token", Condition.ofCas(unlockToken))),
+                east.submitRequest(new Request.Unlock(unlockedKey, writeToken)));
+        var writeReply = east.submitRequest(createPut(KEY, "scan", Condition.ofCas(writeToken)));
+        var unlockReply = east.submitRequest(new Request.Unlock(unlockedKey, unlockToken));
+        var repeatedReply = east.submitRequest(new Request.Unlock(unlockedKey, unlockToken));
+        east.runUntilIdle();
+
+        assertThat(refusedReplies).extracting(Reply::getErrorCode).containsOnly(ErrorCode.OVERLOADED);
+        assertThat(repeatedReply.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(writeReply.getResponse()).isInstanceOf(Response.Written.class);
+        assertThat(unlockReply.getResponse()).isInstanceOf(Response.Unlocked.class);
+        assertThat(deferredReply.getResponse()).isInstanceOf(Response.Written.class);
+    }
+
+    @Test
+    void acceptsRequestsOnlyAsLeaderBelowActiveLimit() {
+        var partition = east.getPartition();
+        assertThat(partition.isAcceptingRequests()).isTrue();
+
+        fillActiveRequests();
+        assertThat(partition.isAcceptingRequests()).isFalse();
+        east.runUntilIdle();
+        assertThat(partition.isAcceptingRequests()).isTrue();
+
+        east.failOver(0);
+        assertThat(partition.isAcceptingRequests()).isFalse();
+    }
+
+    private void fillActiveRequests() {
+        for (int index = 0; index < AdmissionControl.MAX_ACTIVE_REQUESTS; index++) {
+            east.submitRequest(new Request.Get(KEY, true));
         }
     }
 

@@ -4,13 +4,15 @@ import static io.twinsite.protocol.kv.KvFrame.DATATYPE_JSON;
 import static io.twinsite.protocol.kv.KvFrame.DATATYPE_RAW;
 import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 import static io.twinsite.protocol.kv.KvMagic.RESPONSE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinsite.protocol.http.ApiJson;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.twinsite.protocol.kv.KvFrame;
-import java.util.Map;
 
 /** Creates the response to one request, without retaining that request's body. */
 record ReplyFactory(int opcode, int opaque) {
+    private static final int JSON_OVERHEAD_CHARS = 32;
+
     KvFrame createResponse(int status, long cas, byte[] extras, byte[] value) {
         return new KvFrame(RESPONSE, opcode, DATATYPE_RAW, status, opaque, cas, NO_BYTES, extras, NO_BYTES, value);
     }
@@ -29,6 +31,9 @@ record ReplyFactory(int opcode, int opaque) {
 
     /** Returns a response that carries {@code message} in the protocol's extended error format. */
     KvFrame createError(int status, String message) {
-        return createJsonResponse(status, ApiJson.toBytes(Map.of("error", Map.of("context", message))));
+        // An overloaded shard sends several errors per admitted request, and an ObjectMapper is too slow for that.
+        var json = new StringBuilder(message.length() + JSON_OVERHEAD_CHARS).append("{\"error\":{\"context\":\"");
+        JsonStringEncoder.getInstance().quoteAsString(message, json);
+        return createJsonResponse(status, json.append("\"}}").toString().getBytes(UTF_8));
     }
 }

@@ -54,6 +54,17 @@ public final class LockManager {
         return lock != null && lock.isLockQueued();
     }
 
+    /** Returns whether {@code request} is a write or an unlock with the token of its document's lock. */
+    public boolean isReleaseByHolder(Request request) {
+        return switch (request) {
+            case Request.Write write ->
+                write.condition().hasLockToken()
+                        && isHeldBy(write.key(), write.condition().cas());
+            case Request.Unlock unlock -> isHeldBy(unlock.key(), unlock.token());
+            case Request.Get _, Request.Lock _ -> false;
+        };
+    }
+
     public void submitWrite(Request.Write write, Consumer<Response> callback) {
         var lock = findLock(write.key());
         if (write.condition().hasLockToken()) {
@@ -116,6 +127,11 @@ public final class LockManager {
     public void close() {
         locks.values().forEach(DocumentLock::close);
         locks.clear();
+    }
+
+    private boolean isHeldBy(Key key, long token) {
+        var lock = locks.get(key);
+        return lock != null && lock.isHeldBy(token);
     }
 
     private void deferLocalWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {

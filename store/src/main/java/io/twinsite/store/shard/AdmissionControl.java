@@ -55,12 +55,18 @@ public final class AdmissionControl {
         this.freeDiskBytes = freeDiskBytes;
     }
 
+    public boolean isRequestLimitReached() {
+        return activeRequestCount >= MAX_ACTIVE_REQUESTS;
+    }
+
+    /** Returns the refusal of a request that arrives while {@link #isRequestLimitReached}. */
+    public Failure refuseExcessRequest() {
+        // Under overload most requests end here, and concatenation is much cheaper than formatting.
+        return refuseOverload("too many requests are in progress: active_requests=" + activeRequestCount + ", limit="
+                + MAX_ACTIVE_REQUESTS);
+    }
+
     public @Nullable Failure checkRead() {
-        if (activeRequestCount >= MAX_ACTIVE_REQUESTS) {
-            // Under overload most requests end here, and concatenation is much cheaper than formatting.
-            return refuseOverload("too many requests are in progress: active_requests=" + activeRequestCount
-                    + ", limit=" + MAX_ACTIVE_REQUESTS);
-        }
         return pendingBytes < settings.maxPendingBytes()
                 ? null
                 : refuseOverload("too many requests are in progress: pending_bytes=%d, limit=%d"

@@ -47,6 +47,14 @@ class LockExpiryTest {
     }
 
     @Test
+    void countsStartupAlthoughLastReadingWasFetchedFromAnotherReplica() {
+        east.rebootReplicas(Duration.ofSeconds(12), 1);
+
+        // The recovered reading is 1 s older than the fetched one, and 10% of that interval is allowed for drift.
+        assertThat(getRemainingMillis()).isEqualTo(9_100);
+    }
+
+    @Test
     void doesNotChargeUptimeToLockGrantedAfterReboot() {
         east.rebootReplicas(Duration.ofSeconds(60));
         east.lockDocument(KEY);

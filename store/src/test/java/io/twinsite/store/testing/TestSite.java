@@ -230,9 +230,15 @@ public final class TestSite {
 
     /** As {@link #restartReplicas}, with {@code electionDelay} between the start and the first leader. */
     public void rebootReplicas(Duration electionDelay) {
+        rebootReplicas(electionDelay, 0);
+    }
+
+    /** As {@link #rebootReplicas(Duration)}, but the last {@code unsyncedEntryCount} entries arrive with the election. */
+    public void rebootReplicas(Duration electionDelay, int unsyncedEntryCount) {
         rebootClock(leader.clock);
         rebootClock(follower.clock);
         reopenReplicas();
+        log.recoveredIndex -= unsyncedEntryCount;
         advanceClocks(electionDelay);
         electLeader();
     }
