@@ -12,8 +12,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps background work from delaying requests, without privileges; journal/hot-path.md has the measurements.
  *
- * <p>Background threads get a lower weight. The log and shard threads get short time slices, which let them preempt when
- * they wake. The JIT compiler keeps its weight until it is warm, because a node that starts under load cannot keep up without its output.
+ * <p>Background threads get a lower weight. The log and shard threads get short time slices, which let them preempt
+ * when they wake. The JIT compiler keeps its weight until it is warm, because a node that starts under load cannot keep
+ * up without its output.
  *
  * <p>With {@code pinsShards}, each shard gets its own CPUs: otherwise two shards that wake each other end up sharing one
  * CPU, while a background thread has another to itself.

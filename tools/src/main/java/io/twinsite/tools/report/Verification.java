@@ -67,14 +67,10 @@ public final class Verification {
                     0, 0, () -> "Waiting for replication; backlog: " + formatCount(report.backlogCount()));
         } else {
             progressBar.updateProgress(
-                    getCompletedPercent(report), PERCENT, () -> formatCount(report.documentCount()) + " keys compared");
+                    (int) (PERCENT * report.scannedFraction()),
+                    PERCENT,
+                    () -> formatCount(report.documentCount()) + " keys compared");
         }
-    }
-
-    /** A node of release 0.1.0 reports no {@code scannedFraction}, so finished partitions count too. */
-    static int getCompletedPercent(VerifyReport report) {
-        double verifiedFraction = (double) report.verifiedPartitionCount() / report.partitionCount();
-        return (int) (PERCENT * Math.max(report.scannedFraction(), verifiedFraction));
     }
 
     private static String describeReplica(ReplicaView replica) {
