@@ -81,6 +81,37 @@ class RecoveryFeedTest {
         assertThat(readPage(cursor).historyReplaced()).isTrue();
     }
 
+    @Test
+    void keepsCursorWhenOtherSiteIsRestoredOnce() {
+        writeAndConverge("pallet", "1");
+        Backup backup = west.createBackup();
+        writeAndConverge("pallet", "2");
+        ChangeCursor cursor = east.getQueries().getEndCursor();
+
+        west.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(readPage(cursor).historyReplaced()).isFalse();
+    }
+
+    @Test
+    void reportsReplacedHistoryWhenOtherSiteIsRestoredToNewerBackupAfterOlderOne() {
+        writeAndConverge("pallet", "0");
+        Backup olderBackup = west.createBackup();
+        for (int index = 1; index <= 20; index++) {
+            writeAndConverge("pallet", Integer.toString(index));
+        }
+        Backup newerBackup = west.createBackup();
+        ChangeCursor cursor = east.getQueries().getEndCursor();
+
+        west.restoreBackup(olderBackup);
+        pair.waitUntilConverged();
+        west.restoreBackup(newerBackup);
+        pair.waitUntilConverged();
+
+        assertThat(readPage(cursor).historyReplaced()).isTrue();
+    }
+
     private ChangePage readPage(ChangeCursor cursor) {
         return east.getQueries().readChanges(ChangeCursor.parse(cursor.toString()), 10);
     }

@@ -24,6 +24,7 @@ final class CommitHistory implements Invariant {
     private final Map<GroupId, Positions> positionsByGroup = new HashMap<>();
     private final Map<DocumentId, DocumentHistory> documents = new LinkedHashMap<>();
     private @Nullable Site disasterSite;
+    private int disasterCount;
 
     private static final class Positions {
         long changeSequence;
@@ -37,6 +38,11 @@ final class CommitHistory implements Invariant {
 
     void recordDisaster(Site site) {
         disasterSite = site;
+        disasterCount++;
+    }
+
+    int getDisasterCount() {
+        return disasterCount;
     }
 
     /** Returns whether {@code site} has never gone backward; only then is its history recorded. */
