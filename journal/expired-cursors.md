@@ -40,7 +40,11 @@ All at 8b0649a, on a shared machine.
 | Node.js audit 9508: `rebuild-site`, `lose-two-disks`, `restore-site`, `wipe-site`, `purge-tombstones` | 127 | 0 |
 | Simulator seeds 1000 to 1999, with a slow reader of each partition | 447 | 0 |
 
-The audit's own reader is rarely far enough behind, so the simulator is the regular check of this path.
+The audit's continuous reader is rarely far enough behind, so it now has a second reader that pauses.
+
+A review found that the checkers had become weaker in two ways, and added a check for each. Neither audit compared lines
+across an expiration. And the Node.js audit excused omitted lines after an expiration without checking the read that
+replaced them, so that read could have omitted a live document.
 
 A cluster of 79d1f3d was upgraded node by node, with deletes and purges after each step, one downgrade and one wiped disk.
 Readers at all six nodes kept a correct copy without an expiration. Nine readers that had stopped before a round of
@@ -50,5 +54,9 @@ deletes ended with a correct copy too, six of them after a 410.
 
 - A restored partition that lost only changes of which the other site knows nothing keeps its stream ID, so its old
   cursors are not refused. The recovery procedure still says to discard them.
-- The simulator's first check assumed that only the damaged site replaces its stream ID. In seed 79 the intact site did so
-  too, after repeated restores of its peer. Its readers then read again without need.
+- The simulator's first check assumed that only the damaged site replaces its stream ID. In seed 79 at 6764207 the intact
+  site did so too. `west` was restored to an early backup, which lowered `east`'s checkpoint from 42 to 0, and then to a
+  later one that had trimmed through 21. `InboundStream.acceptOffer` takes such a gap for a loss at its own side.
+  Ignoring the gap whenever the checkpoint comes from a forgotten stream would be unsafe: a site that really lacks those
+  writes would assist, and take their documents for purged ones. Telling the cases apart needs the final checkpoint of
+  each replaced stream, so the cautious answer stays. The simulator now accepts it only after a second disaster.

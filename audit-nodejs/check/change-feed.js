@@ -50,6 +50,32 @@ export const CHANGE_FEED_CHECKS = {
       .filter(({ change }) => change.kind === "import" || change.site !== history.rebuiltSite)
       .filter(({ previous, change }) => (change.kind === "import") !== (change.version === previous.version)),
 
+  "Feed: repeated reads agree on the order of versions": (history) =>
+    SITES.filter((site) => site !== history.rebuiltSite).flatMap((site) => {
+      const changes = listChanges(history, site).sort((first, second) => first.cas.localeCompare(second.cas));
+      return changes
+        .slice(1)
+        .map((change, index) => ({ previous: changes[index], change }))
+        .filter(({ previous, change }) =>
+          change.cas === previous.cas ? change.version !== previous.version : change.version < previous.version,
+        );
+    }),
+
+  // An expiration excuses omitted lines, so the read that follows it must replace them.
+  "Feed: the read after an expired cursor ends at the final document": (history) =>
+    history.documents.flatMap((document) => {
+      const { site, key, version, body } = document;
+      const expiration = history.expirations.findLast(
+        (expiration) => expiration.site === site && expiration.partition === getPartition(key),
+      );
+      if (!expiration) {
+        return [];
+      }
+      const change = listChanges(history, site).findLast(({ time }) => time > expiration.time);
+      const copiedVersion = change?.kind === "delete" ? undefined : change?.version;
+      return copiedVersion === (body === undefined ? undefined : version) ? [] : { document, expiration, change };
+    }),
+
   "Feed: every acknowledged change appears with its kind": (history) =>
     SITES.flatMap((site) => {
       const changes = listChanges(history, site);

@@ -112,6 +112,10 @@ const MUTATIONS_BY_PROMISE = {
   "P5: both sites end identical": ({ documents }) => (documents[1].attribute = "only at west"),
   "Feed: changes are in order, and only a scan repeats one": ({ changes }) => changes.push(createChange("east", 4)),
   "Feed: an import keeps the version, and a write advances it": ({ changes }) => (changes[4].kind = "import"),
+  "Feed: repeated reads agree on the order of versions": ({ changes }) =>
+    changes.push({ ...createChange("east", 5), version: createState(2).version, readIndex: 1 }),
+  "Feed: the read after an expired cursor ends at the final document": ({ expirations }) =>
+    expirations.push({ site: "west", partition: getPartition(key), time: 200 }),
   "Feed: every acknowledged change appears with its kind": ({ changes }) => changes.splice(1, 1),
 };
 
@@ -145,6 +149,15 @@ test("accepts an expired cursor only after a recovery or before a purgeable dele
   assert.equal(isReported({ retentionMillis: 10 }), false);
   history.changes.push({ ...createChange("west", 5), kind: "delete" });
   assert.equal(isReported({ retentionMillis: 10 }), true);
+});
+
+test("accepts a read after an expired cursor that repeats the changes", () => {
+  const { history, changes, expirations } = createFixture();
+  history.rebuiltSite = "east";
+  expirations.push({ site: "east", partition: getPartition(key), time: 200 });
+  changes.push(...[2, 4].map((timestamp) => ({ ...createChange("east", timestamp), time: 300, readIndex: 1 })));
+
+  assert.deepEqual(checkHistory(history), []);
 });
 
 test("excuses a change that the feed omits only after its cursor expired", () => {

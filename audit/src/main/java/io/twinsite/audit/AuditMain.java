@@ -73,7 +73,7 @@ public final class AuditMain {
             System.out.printf(
                     "%d operations, %d feed lines, %d conflict records; writes: %s%n",
                     history.operations().size(),
-                    history.changes().size(),
+                    history.feed().changes().size(),
                     history.conflicts().size(),
                     countWriteOutcomes(history));
             HistoryChecker.checkHistory(history, findings);

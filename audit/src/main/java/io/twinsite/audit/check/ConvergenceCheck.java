@@ -6,13 +6,13 @@ import io.twinsite.audit.history.Operation;
 import io.twinsite.audit.history.Request.Kind;
 import io.twinsite.audit.history.Response.Outcome;
 import io.twinsite.audit.history.Version;
+import java.util.List;
 import java.util.Optional;
 
 /** After convergence, both sites hold the highest version that either of them ever showed. */
 record ConvergenceCheck(History history, SiteView local, SiteView peer, Findings findings) {
     void checkKey() {
-        var finalReads = local.selectOperations(
-                operation -> operation.request().isRead() && operation.startNanos() > history.convergedNanos());
+        List<Operation> finalReads = listFinalReads();
         findings.recordCase(
                 "P5 final state is readable",
                 !finalReads.isEmpty()
@@ -30,6 +30,16 @@ record ConvergenceCheck(History history, SiteView local, SiteView peer, Findings
         }
     }
 
+    /** Checks the copy that a further reader of the local site's feed has made. */
+    void checkCopy(SiteView reader) {
+        listFinalReads().forEach(read -> checkFeed(read, reader));
+    }
+
+    private List<Operation> listFinalReads() {
+        return local.selectOperations(
+                operation -> operation.request().isRead() && operation.startNanos() > history.convergedNanos());
+    }
+
     private void checkVersion(Operation read) {
         Version version = read.response().version();
         if (version != null) {
@@ -42,8 +52,8 @@ record ConvergenceCheck(History history, SiteView local, SiteView peer, Findings
 
     private void checkFeed(Operation read, SiteView view) {
         int partition = history.feedSettings().getPartition(read.request().key());
-        long lastReadIndex = history.feedExpirations().stream()
-                .filter(expiration -> expiration.site() == view.site && expiration.partition() == partition)
+        long lastReadIndex = view.expirations.stream()
+                .filter(expiration -> expiration.partition() == partition)
                 .count();
         Optional<Change> last =
                 view.changes.reversed().stream().findFirst().filter(change -> change.readIndex() == lastReadIndex);

@@ -6,6 +6,9 @@ import io.twinsite.audit.history.Request.Condition;
 import io.twinsite.audit.history.Request.Kind;
 import io.twinsite.audit.history.Response.Outcome;
 import io.twinsite.audit.history.Version;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The CAS orders a site's states. That order must agree with real time, versions, conditions and the change feed. */
 record OrderCheck(SiteView local, Findings findings) {
@@ -19,8 +22,30 @@ record OrderCheck(SiteView local, Findings findings) {
                 checkCondition(operation);
             }
         }
+        checkFeed();
+    }
+
+    void checkFeed() {
         for (int index = 1; index < local.changes.size(); index++) {
             checkSuccessiveChanges(local.changes.get(index - 1), local.changes.get(index));
+        }
+    }
+
+    /** Every read of a site's feed, by either reader, shows the same history, in whatever order the lines arrived. */
+    void checkAgreement(SiteView otherReader) {
+        List<Change> changes = Stream.concat(local.changes.stream(), otherReader.changes.stream())
+                .sorted(Comparator.comparingLong(Change::cas))
+                .toList();
+        for (int index = 1; index < changes.size(); index++) {
+            Change previous = changes.get(index - 1);
+            Change change = changes.get(index);
+            findings.recordCase(
+                    "Feed reads agree on the order of versions",
+                    previous.cas() == change.cas()
+                            ? previous.version().equals(change.version())
+                            : !previous.version().isAbove(change.version()),
+                    previous,
+                    change);
         }
     }
 
@@ -69,7 +94,7 @@ record OrderCheck(SiteView local, Findings findings) {
 
     private void checkSuccessiveChanges(Change previous, Change change) {
         if (previous.readIndex() != change.readIndex()) {
-            // A read from the beginning may repeat every change.
+            // A read from the beginning may repeat every change; checkAgreement compares the reads.
             return;
         }
         findings.recordCase(

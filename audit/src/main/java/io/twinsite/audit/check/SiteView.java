@@ -1,6 +1,8 @@
 package io.twinsite.audit.check;
 
 import io.twinsite.audit.history.Change;
+import io.twinsite.audit.history.FeedExpiration;
+import io.twinsite.audit.history.FeedRecord;
 import io.twinsite.audit.history.History;
 import io.twinsite.audit.history.Operation;
 import io.twinsite.audit.history.Request.Kind;
@@ -23,6 +25,9 @@ final class SiteView {
     final Site site;
     final List<Operation> operations;
     final List<Change> changes;
+    /** The expired cursors of all partitions. */
+    final List<FeedExpiration> expirations;
+
     final NavigableMap<Long, Version> versionsByCas = new TreeMap<>();
     final Set<Version> visibleVersions;
     /** The operations that produced a state, by the CAS that they returned. */
@@ -30,13 +35,15 @@ final class SiteView {
 
     final Map<Long, Operation> putsByValueId = new HashMap<>();
 
-    SiteView(History keyHistory, Site site) {
+    SiteView(History keyHistory, FeedRecord feed, Site site) {
         this.site = site;
         operations = keyHistory.operations().stream()
                 .filter(operation -> operation.request().site() == site)
                 .toList();
-        changes = keyHistory.changes().stream()
-                .filter(change -> change.site() == site)
+        changes =
+                feed.changes().stream().filter(change -> change.site() == site).toList();
+        expirations = feed.expirations().stream()
+                .filter(expiration -> expiration.site() == site)
                 .toList();
         changes.forEach(change -> versionsByCas.put(change.cas(), change.version()));
         visibleVersions = new HashSet<>(versionsByCas.values());

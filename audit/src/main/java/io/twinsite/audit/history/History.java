@@ -6,14 +6,16 @@ import java.util.Map;
 /**
  * The record of one run.
  *
+ * @param feed from the readers that follow the feed continuously
+ * @param pausedFeed from the readers that pause between responses, so that their cursors can expire
  * @param omittedBodyCounts the mutations that each site reported to have sent without a body
  * @param nodeFaultsStartNanos only the link failed before this time
  * @param convergedNanos writes had stopped and replication had drained at this time
  */
 public record History(
         List<Operation> operations,
-        List<Change> changes,
-        List<FeedExpiration> feedExpirations,
+        FeedRecord feed,
+        FeedRecord pausedFeed,
         FeedSettings feedSettings,
         List<Conflict> conflicts,
         Map<Site, Long> omittedBodyCounts,

@@ -3,7 +3,7 @@ package io.twinsite.audit.run;
 import io.twinsite.audit.check.Findings;
 import io.twinsite.audit.client.LocalCluster;
 import io.twinsite.audit.client.LocalCluster.CommandResult;
-import io.twinsite.audit.history.Change;
+import io.twinsite.audit.history.FeedRecord;
 import io.twinsite.audit.history.FeedSettings;
 import io.twinsite.audit.history.History;
 import io.twinsite.audit.history.Site;
@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 public final class FaultRun {
     private static final int WORKERS_PER_SITE = 64;
     private static final Duration LINK_ONLY_DURATION = Duration.ofSeconds(25);
+    private static final Duration FEED_PAUSE = Duration.ofSeconds(20);
 
     private final LocalCluster cluster;
     private final Recorder recorder;
@@ -39,9 +40,8 @@ public final class FaultRun {
         long nodeFaultsStartNanos = recorder.getNanos() + LINK_ONLY_DURATION.toNanos();
         var faults = startFaults(nodeFaultsStartNanos + nodeFaultDuration.toNanos());
         BooleanSupplier running = () -> !faults.isDone();
-        var followers = Stream.of(Site.values())
-                .map(site -> new FeedFollower(site, recorder))
-                .toList();
+        var followers = createFollowers();
+        var pausedFollowers = createFollowers();
         var isRecording = new AtomicBoolean(true);
         var omittedBodyCounts = new ConcurrentHashMap<Site, Long>();
         var counters = Stream.of(Site.values())
@@ -50,6 +50,7 @@ public final class FaultRun {
                 .toList();
         var tasks = startWorkers(running);
         followers.forEach(follower -> tasks.add(Tasks.startTask(() -> follower.followWhile(running))));
+        pausedFollowers.forEach(follower -> tasks.add(Tasks.startTask(() -> follower.pollWhile(running, FEED_PAUSE))));
         faults.join();
         tasks.forEach(CompletableFuture::join);
 
@@ -57,20 +58,18 @@ public final class FaultRun {
         verifyConvergence();
         long convergedNanos = recorder.getNanos();
 
+        // A read from the beginning omits a tombstone that is purged first, so it must precede the final reads.
+        FeedRecord pausedFeed = FeedFollower.finishRecord(pausedFollowers);
         var finalState = new FinalState(recorder, findings);
         finalState.readDocuments();
-        List<Change> changes = followers.stream()
-                .flatMap(follower -> follower.readToEnd().stream())
-                .toList();
-        finalState.requestVerdicts(changes);
+        FeedRecord feed = FeedFollower.finishRecord(followers);
+        finalState.requestVerdicts(feed.changes());
         isRecording.set(false);
         counters.forEach(CompletableFuture::join);
         return new History(
                 recorder.getOperations(),
-                changes,
-                followers.stream()
-                        .flatMap(follower -> follower.getExpirations().stream())
-                        .toList(),
+                feed,
+                pausedFeed,
                 new FeedSettings(
                         partitionCount,
                         tombstoneRetention
@@ -80,6 +79,12 @@ public final class FaultRun {
                 omittedBodyCounts,
                 nodeFaultsStartNanos,
                 convergedNanos);
+    }
+
+    private List<FeedFollower> createFollowers() {
+        return Stream.of(Site.values())
+                .map(site -> new FeedFollower(site, recorder))
+                .toList();
     }
 
     private void verifyConvergence() {

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinsite.audit.client.Json;
 import io.twinsite.audit.history.Change;
 import io.twinsite.audit.history.FeedExpiration;
+import io.twinsite.audit.history.FeedRecord;
 import io.twinsite.audit.history.Request.Kind;
 import io.twinsite.audit.history.Site;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +19,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Follows a site's change feed, and resumes from its cursors at a random node whenever a response ends. It reads a partition from the beginning again if its cursor has expired. */
+/**
+ * Follows a site's change feed, and resumes from its cursors at a random node whenever a response ends. It reads a
+ * partition from the beginning again if its cursor has expired.
+ */
 final class FeedFollower {
     private static final long RETRY_MILLIS = 200;
 
@@ -44,18 +49,37 @@ final class FeedFollower {
         }
     }
 
-    /** Reads the rest of the feed and returns all changes. Call it after {@link #followWhile} has returned. */
-    List<Change> readToEnd() {
+    /** Reads up to the end of the feed and pauses, repeatedly. A restart and a purge during a pause expire cursors. */
+    void pollWhile(BooleanSupplier running, Duration pause) {
+        while (running.getAsBoolean()) {
+            try {
+                if (readResponse("follow=false", running)) {
+                    Tasks.waitUntil(() -> !running.getAsBoolean(), pause);
+                }
+            } catch (UncheckedIOException e) {
+                Tasks.sleepMillis(RETRY_MILLIS);
+            }
+        }
+    }
+
+    /** Reads the rest of each feed, and returns all that {@code followers} received. They must have stopped. */
+    static FeedRecord finishRecord(List<FeedFollower> followers) {
+        followers.forEach(FeedFollower::readToEnd);
+        return new FeedRecord(
+                followers.stream()
+                        .flatMap(follower -> follower.changes.stream())
+                        .toList(),
+                followers.stream()
+                        .flatMap(follower -> follower.expirations.stream())
+                        .toList());
+    }
+
+    private void readToEnd() {
         // No write happens any more, so a read from the beginning cannot expire.
         boolean hasExpired = !readResponse("follow=false", () -> true);
         if (hasExpired && !readResponse("follow=false", () -> true)) {
             throw new IllegalStateException("a cursor expired twice after convergence: " + expirations.getLast());
         }
-        return changes;
-    }
-
-    List<FeedExpiration> getExpirations() {
-        return expirations;
     }
 
     /** Returns false if a cursor has expired. */

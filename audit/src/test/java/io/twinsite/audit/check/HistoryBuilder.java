@@ -3,6 +3,7 @@ package io.twinsite.audit.check;
 import io.twinsite.audit.history.Change;
 import io.twinsite.audit.history.Conflict;
 import io.twinsite.audit.history.FeedExpiration;
+import io.twinsite.audit.history.FeedRecord;
 import io.twinsite.audit.history.FeedSettings;
 import io.twinsite.audit.history.History;
 import io.twinsite.audit.history.Operation;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the history of one key. Each operation starts after the previous one has ended. */
 final class HistoryBuilder {
@@ -31,6 +34,7 @@ final class HistoryBuilder {
     private final List<Conflict> conflicts = new ArrayList<>();
     private final Map<Site, Long> omittedBodyCounts = new EnumMap<>(Map.of(Site.EAST, 0L, Site.WEST, 0L));
     private final List<FeedExpiration> expirations = new ArrayList<>();
+    private @Nullable FeedRecord pausedFeed;
     private long nowNanos;
     private long nodeFaultsStartNanos = Long.MAX_VALUE;
     private long convergedNanos = Long.MAX_VALUE;
@@ -79,10 +83,13 @@ final class HistoryBuilder {
     }
 
     HistoryBuilder addChange(Site site, Kind kind, Version version) {
-        changes.add(new Change(
-                site, KEY, kind, version, version.timestamp(), 0, "0." + version.timestamp(), (int) expirations.stream()
-                        .filter(expiration -> expiration.site() == site)
-                        .count()));
+        return addChange(site, kind, version, version.timestamp());
+    }
+
+    HistoryBuilder addChange(Site site, Kind kind, Version version, long cas) {
+        changes.add(new Change(site, KEY, kind, version, cas, 0, "0." + cas, (int) expirations.stream()
+                .filter(expiration -> expiration.site() == site)
+                .count()));
         return this;
     }
 
@@ -90,6 +97,20 @@ final class HistoryBuilder {
     HistoryBuilder expireCursor(Site site, Version lastVersion, Duration delay) {
         nowNanos += delay.toNanos();
         expirations.add(new FeedExpiration(site, 0, "0." + lastVersion.timestamp(), nowNanos));
+        return this;
+    }
+
+    /** Ends the paused readers' record here. By default they receive the same as the continuous readers. */
+    HistoryBuilder stopPausedReaders() {
+        pausedFeed = new FeedRecord(List.copyOf(changes), new ArrayList<>(expirations));
+        return this;
+    }
+
+    HistoryBuilder expirePausedCursor(Site site, Version lastVersion, Duration delay) {
+        nowNanos += delay.toNanos();
+        Objects.requireNonNull(pausedFeed)
+                .expirations()
+                .add(new FeedExpiration(site, 0, "0." + lastVersion.timestamp(), nowNanos));
         return this;
     }
 
@@ -121,11 +142,12 @@ final class HistoryBuilder {
 
     Set<String> findFailedChecks() {
         var findings = new Findings();
+        var feed = new FeedRecord(changes, expirations);
         HistoryChecker.checkHistory(
                 new History(
                         operations,
-                        changes,
-                        expirations,
+                        feed,
+                        Objects.requireNonNullElse(pausedFeed, feed),
                         new FeedSettings(1, RETENTION.toNanos()),
                         conflicts,
                         omittedBodyCounts,

@@ -317,6 +317,28 @@ class HistoryCheckerTest {
         assertFailed("Feed ends at the final state");
     }
 
+    @Test
+    void detectsReadAfterExpiredCursorThatContradictsEarlierRead() {
+        addDelete().expireCursor(WEST, EAST_10, RETENTION).addChange(WEST, Kind.PUT, EAST_40, 5);
+
+        assertFailed("Feed reads agree on the order of versions");
+    }
+
+    @Test
+    void detectsDeleteThatOnlyPausedReaderMisses() {
+        history.stopPausedReaders();
+        addDelete().addChange(WEST, Kind.DELETE, EAST_20).addFinalReadsOfAbsentKey();
+
+        assertThat(history.findFailedChecks()).containsExactly("Feed ends at the final state");
+    }
+
+    @Test
+    void detectsExpiredCursorOfPausedReaderWithoutDelete() {
+        history.stopPausedReaders().expirePausedCursor(WEST, EAST_10, RETENTION).addFinalReads(EAST_10, EAST_10);
+
+        assertFailed(EXPIRATION_CHECK);
+    }
+
     private HistoryBuilder addDelete() {
         return history.addOperation(createRequest(Kind.DELETE, EAST, 0), Response.createSuccess(20, EAST_20, 0))
                 .addChange(EAST, Kind.DELETE, EAST_20);
