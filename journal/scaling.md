@@ -216,7 +216,8 @@ read on a node that did not lead yet, while the lock went to the node that did. 
 - Overload of one shard does not end while clients retry; see above. To try: a refusal without JSON, and reading no more
   from a connection whose shard is full. The limit on a catch-up's read-back rate (49f1603) and the longer backoff in the
   tools (e07df0c) have run on separate machines only with 2 x 3 nodes, where the overload ended once the node had returned.
-- The 14 local writes that landed 14 to 34 s late after a site's power loss are unexplained.
+- The 14 local writes that landed 14 to 34 s late after a site's power loss are unexplained. [lock-deadline.md](lock-deadline.md)
+  has two possible causes.
 - Full collections of 327 and 556 ms occurred at 78,000 on 2 x 3 nodes; the second moved about 180 leaderships.
 - Under that overload, nodes had full collections of 150 to 730 ms, beside an election timeout of 500 ms.
 - 48 nodes have not been saturated, or measured with a fixed client heap.
