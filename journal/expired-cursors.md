@@ -46,6 +46,11 @@ A review found that the checkers had become weaker in two ways, and added a chec
 across an expiration. And the Node.js audit excused omitted lines after an expiration without checking the read that
 replaced them, so that read could have omitted a live document.
 
+With the paused reader, two runs of seed 9505 before the commit had 56 and 124 expirations, and no violation. The first
+did not finish its command-line probes, because an empty `JAVA_TOOL_OPTIONS` made the JVM print a notice. The Node.js
+audit passed seed 9508 (`rebuild-site`, `lose-two-disks`, `restore-site`, `purge-tombstones`) with 127 expirations, all
+after recoveries: it has no paused reader. Simulator seeds 1 to 2000 passed at a854b08.
+
 A cluster of 79d1f3d was upgraded node by node, with deletes and purges after each step, one downgrade and one wiped disk.
 Readers at all six nodes kept a correct copy without an expiration. Nine readers that had stopped before a round of
 deletes ended with a correct copy too, six of them after a 410.
