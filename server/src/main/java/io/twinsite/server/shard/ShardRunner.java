@@ -19,7 +19,6 @@ import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -38,10 +37,9 @@ public final class ShardRunner implements PeerListener {
     private final LargeWriteQueue largeWrites;
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
-    private final Runnable pauseTask = this::pauseBetweenTurns;
-    private final TurnPacer pacer = new TurnPacer();
+    private final Runnable pollTask = this::recordPoll;
     private boolean isFlushScheduled;
-    private boolean isPauseScheduled;
+    private boolean isPollTaskScheduled;
 
     public ShardRunner(
             int shardIndex,
@@ -81,7 +79,6 @@ public final class ShardRunner implements PeerListener {
 
     void submitRequest(Request request, Consumer<Response> callback) {
         if (eventLoop.inEventLoop()) {
-            pacer.countRequest();
             deliverInput(() ->
                     prefetchQueue.runWhenLoaded(request.key(), () -> largeWrites.submitRequest(request, callback)));
         } else {
@@ -105,7 +102,6 @@ public final class ShardRunner implements PeerListener {
 
     @Override
     public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
-        pacer.countFrame(length);
         scheduleFlush();
         try {
             shard.receiveFrame(connection.getPeer(), kind, buffer, length);
@@ -145,17 +141,15 @@ public final class ShardRunner implements PeerListener {
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();
-        } else if (!isPauseScheduled) {
-            isPauseScheduled = true;
-            eventLoop.executeAfterEventLoopIteration(pauseTask);
+        } else if (!isPollTaskScheduled) {
+            isPollTaskScheduled = true;
+            eventLoop.executeAfterEventLoopIteration(pollTask);
         }
     }
 
-    // Parking, unlike waiting in the selector, is not ended by each arriving packet.
-    private void pauseBetweenTurns() {
-        isPauseScheduled = false;
+    private void recordPoll() {
+        isPollTaskScheduled = false;
         turns.recordPoll();
-        LockSupport.parkNanos(pacer.finishTurn(System.nanoTime()));
     }
 
     private void runOrFail(Runnable action) {
