@@ -5,7 +5,7 @@ With compression and the log-structured engine in place, a profile of an overloa
 | Change | Own effect | Decision |
 |---|---|---|
 | Two shards per two-core node instead of one | Saturation 92,000–97,000 to 137,000–149,000 writes/s | Kept. We had guessed that background threads need a core of their own. |
-| At least 0.7 ms between a busy shard's turns | At 50,000 writes/s, in three configurations: 154 to 134, 202 to 162 and 158 to 144 µs per write. Median latency rose by 0.7–1.8 ms. | Kept; later 0.45 ms |
+| At least 0.7 ms between a busy shard's turns | At 50,000 writes/s, in three configurations: 154 to 134, 202 to 162 and 158 to 144 µs per write. Median latency rose by 0.7–1.8 ms. | Kept; later 0.45 ms, then removed |
 | Parallel collector against ZGC | Same saturation rate; tails inconclusive | Parallel |
 | Parallel collector against G1, both on a pre-touched heap | Inside the noise: 115–127 against 115 µs; young pauses of 6–13 ms for both | Open. G1 would avoid the full collections that large bodies cause. |
 | Pre-touched heap, huge pages, compact headers | Not measured apart | Kept, for the page faults in the profile |
@@ -68,9 +68,9 @@ Runs on a shared host differ more than most changes gain, so CPU effects were me
 
 All kept changes, with the [limit on turns between polls](locks.md#draining), took the rate within the service level from 15,000–30,000 to 55,000 writes/s, and the worst window's p99 at 110,000 from 45–57 to 12–23 ms ([three alternating runs](../docs/performance.md#standard-workload)). The longer interval between flushes also lengthened a restart's replay, which exposed [a node that led before it had replayed](scaling.md#a-restarted-node-led-before-it-had-replayed-its-log).
 
-## Why 110,000 writes/s is still missed
+## The profile at 110,000 writes/s
 
-The nodes are then about 85% busy, and a write waits for a shard thread four to six times. The service level held reliably at 70%, so we estimate that it takes 20% less CPU per write. No part of the profile can give that alone:
+The nodes were then about 85% busy, and a write waits for a shard thread four to six times. The service level held reliably at 70%, so we estimated that it takes 20% less CPU per write. No part of the profile can give that alone:
 
 | Part of a node's CPU time at 70,000 writes/s, from one profile that included the read-ahead | Share |
 |---|--:|
@@ -85,4 +85,39 @@ The nodes are then about 85% busy, and a write waits for a shard thread four to 
 | Engine threads and the compiler | 5% |
 | Netty, KV frames and the rest | 13% |
 
-The machines add a floor. With six nodes on one virtual disk at 30,000 writes/s, a separate process's 16 KiB write and sync took 1.9 ms at the median and 7.6 ms at p99, and the hypervisor took 9–10% of the nodes' CPU time.
+We took the machines for a floor, which the next section shows to be wrong. With six nodes on one virtual disk at 30,000 writes/s, a separate process's 16 KiB write and sync took 1.9 ms at the median and 7.6 ms at p99, and the hypervisor took 9–10% of the nodes' CPU time.
+
+## The disk's tail was ours
+
+Six variants of the deployment bounded each cause, on 79d1f3d at 110,000 writes/s, in two runs of 40 s each:
+
+| Deployment | Write p50, ms | Write p99, ms |
+|---|--:|--:|
+| As shipped | 4.7 / 4.3 | 15.9 / 15.3 |
+| Data on tmpfs | 2.8 / 2.9 | 8.8 / 9.9 |
+| No importers, which is 18% less CPU | 3.2 / 3.3 | 11.3 / 9.4 |
+| Three CPUs per node | 3.3 / 3.3 | 8.6 / 9.6 |
+| Twelve CPUs shared by all nodes | 4.4 / 4.5 | 12.7 / 14.9 |
+| A 12 GiB heap | 4.4 / 5.1 | 14.3 / 19.1 |
+
+Six threads that wrote and synced as much as the six WALs waited only 1.3 ms at p99, and 1.5 ms beside paced background writes. So the disk was not slow. A block trace of the cluster showed why its commits were: after each round of compaction a node deleted eight segments, the file system discarded their 256 MiB, and every request of all six nodes waited 5 to 18 ms behind each discard. Discards above 2 ms filled 4% of the time.
+
+Shard threads use whatever CPU time there is for smaller batches, so their CPU time says little, and whole runs differ by more than most changes gain. The variants below therefore switched every 1.5 s within one run, on all nodes and the generator at once, with one latency histogram each. Figures are write p50 and p99 in ms at 110,000 writes/s.
+
+| Change | Own effect | Decision |
+|---|---|---|
+| Segment files are recycled, other files are deleted in steps, and background writes take smaller steps; frames and JSON lines reuse their buffers | Not measured apart, and across runs: 4.5 and 15.6 to 3.9–4.4 and 11.3–11.7. In the trace, discards above 2 ms fell from 472 to 4 ms. The buffers took allocation from 410 to 320 MB/s per node | Kept |
+| A follower applies a partition's entries every 60 ms | Three runs: p50 4.4 / 4.0 / 3.9 to 4.1 / 3.7 / 3.7; p99 11.7 / 11.3 / 11.5 to 10.2 / 9.3 / 9.3 | Kept. 130 ms gained no more |
+| A replicated write waits up to 20 ms for the partition's next entry | p99 10.2 / 9.3 / 9.3 to 10.0 / 10.2 / 9.9, and lag p99 73 instead of about 55 ms. We expected a quarter fewer entries to help | Dropped; `experiments/delayed-proposals` |
+| Imports wait in the same way | Then 9.9 / 9.5 / 9.9 | Dropped |
+| No pause between turns, against 0.25 and 0.45 ms | Two runs with the 0.3 ms generator, the first with a larger eden and the second without pinning: p50 1.9 / 2.0 against 2.5 / 2.8 and 3.0 / 3.3; p99 6.9 / 10.1 against 7.9 / 13.4 and 11.1 / 14.1 | The pause is removed, at the cost of more CPU time below saturation |
+| The feed polled every 12 or 60 instead of 25 ms; 0.9 ms between WAL commits; one turn per poll | No consistent change | Dropped |
+| The generator sends every 0.3 instead of 1 ms | p50 0.4 lower, p99 up to 1.0 lower | Dropped, so that figures stay comparable. Every published latency includes up to 1 ms of the generator's own delay |
+| `-XX:+UseCondCardMark` | Two pairs of sites: no gain | Dropped |
+| The warm compiler at nice 12 instead of 6 | Two whole runs each, last four windows: p99 9.5–61 against 8.1–11.1. Code that was deoptimized stays slow for longer | Dropped |
+
+A further run of the variants was lost to the host, which withheld 1,028 CPU-seconds.
+
+## What remains in the tail
+
+In one instrumented run at 110,000 writes/s, 1.2% of the writes took over 8 ms. They coincided with a shard iteration above 3.5 ms (0.75 points), a young collection of about 10 ms (0.25), slow WAL commits (0.08) and a stall of the generator (0.07). In a scheduler trace the optimizing compiler caused 72% of the shards' waits above 1.5 ms: once it has a CPU, it keeps it until the next 4 ms tick. It is busiest in the first 20 s after the load changes, when new paths deoptimize hot methods. A young collection hardly depends on its survivors (15 ms for both 7 and 39 MB on a busy machine); about half of it scans cards of the partitions' long-lived objects.
