@@ -18,6 +18,9 @@ import java.util.concurrent.TimeUnit;
 public final class LeaderAnnouncer {
     private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A longer gap between ticks is a pause of this node, and is not counted as the leaders' silence. */
+    private static final long MAX_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final NodeId self;
     private final NodeClock clock;
     private final ShardTransport transport;
@@ -28,6 +31,10 @@ public final class LeaderAnnouncer {
     private int nextPeerIndex;
     private long nextRepeatNanos;
     private long nextRenewalNanos;
+    private long lastTickNanos;
+
+    /** The time for which this shard has run, by which the claims to its partitions age. */
+    private long runningNanos;
 
     public LeaderAnnouncer(NodeId self, NodeClock clock, ShardTransport transport, LeaderDirectory directory) {
         this.self = self;
@@ -35,6 +42,7 @@ public final class LeaderAnnouncer {
         this.transport = transport;
         this.directory = directory;
         this.nextRenewalNanos = clock.getMonotonicNanos();
+        this.lastTickNanos = nextRenewalNanos;
     }
 
     public void setMembers(List<NodeId> members) {
@@ -50,17 +58,16 @@ public final class LeaderAnnouncer {
             termsByLedPartition.remove(partition);
         }
         if (leaderNumber != LeaderDirectory.NO_LEADER) {
-            directory.recordLocalLeader(partition, leaderNumber, term, clock.getMonotonicNanos());
+            directory.recordLocalLeader(partition, leaderNumber, term, runningNanos);
         }
     }
 
     public void receiveAnnouncement(NodeId sender, Announcement announcement) {
-        long nowNanos = clock.getMonotonicNanos();
         announcement.termsByPartition().forEach((partition, term) -> {
             if (sender.site() == self.site()) {
-                directory.recordLocalLeader(partition, sender.number(), term, nowNanos);
+                directory.recordLocalLeader(partition, sender.number(), term, runningNanos);
             } else {
-                directory.recordRemoteLeader(partition, sender.number(), term, nowNanos);
+                directory.recordRemoteLeader(partition, sender.number(), term, runningNanos);
             }
         });
     }
@@ -75,6 +82,8 @@ public final class LeaderAnnouncer {
             peers.forEach(this::sendAnnouncement);
         }
         long nowNanos = clock.getMonotonicNanos();
+        runningNanos += Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS);
+        lastTickNanos = nowNanos;
         if (nowNanos - nextRenewalNanos >= 0) {
             nextRenewalNanos = nowNanos + REPEAT_INTERVAL_NANOS;
             // Otherwise this node's own claims would expire, and a deposed leader that resumes could replace them.

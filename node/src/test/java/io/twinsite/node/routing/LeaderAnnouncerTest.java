@@ -52,13 +52,31 @@ final class LeaderAnnouncerTest implements NodeClock {
         }
     }
 
+    @Test
+    void countsNoLocalPauseTowardExpiryOfClaim() {
+        announcer.recordLeader(0, 3, 2);
+
+        for (int pauseIndex = 0; pauseIndex < 2; pauseIndex++) {
+            nowNanos += Duration.ofSeconds(10).toNanos();
+            announcer.tick();
+            receiveClaimOfPeer(1);
+        }
+        assertThat(directory.getLeader(Site.EAST, 0)).isEqualTo(3);
+
+        advanceSeconds(5);
+        receiveClaimOfPeer(1);
+        advanceSeconds(2);
+        receiveClaimOfPeer(1);
+        assertThat(directory.getLeader(Site.EAST, 0)).isEqualTo(PEER.number());
+    }
+
     private void receiveClaimOfPeer(long term) {
         announcer.receiveAnnouncement(PEER, new Announcement(0, new TreeMap<>(Map.of(0, term))));
     }
 
     private void advanceSeconds(int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            nowNanos += Duration.ofSeconds(1).toNanos();
+        for (int tick = 0; tick < 10 * seconds; tick++) {
+            nowNanos += Duration.ofMillis(100).toNanos();
             announcer.tick();
         }
     }
