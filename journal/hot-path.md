@@ -66,7 +66,7 @@ Runs on a shared host differ more than most changes gain, so CPU effects were me
 | No uncommon traps | One pair: 5% more CPU | Dropped |
 | A longer allocation prefetch distance | One pair: 2% less CPU, inside the noise | Dropped |
 
-All kept changes, with the [limit on turns between polls](locks.md#draining), took the rate within the service level from 15,000–30,000 to 55,000 writes/s, and the worst window's p99 at 110,000 from 45–57 to 12–23 ms ([three alternating runs](../docs/performance.md#standard-workload)). The longer interval between flushes also lengthened a restart's replay, which exposed [a node that led before it had replayed](scaling.md#a-restarted-node-led-before-it-had-replayed-its-log).
+All kept changes, with the [limit on turns between polls](locks.md#draining), took the rate within the service level from 15,000–30,000 to 55,000 writes/s, and the worst window's p99 at 110,000 from 45–57 to 12–23 ms in three alternating runs. The longer interval between flushes also lengthened a restart's replay, which exposed [a node that led before it had replayed](scaling.md#a-restarted-node-led-before-it-had-replayed-its-log).
 
 ## The profile at 110,000 writes/s
 
@@ -116,7 +116,7 @@ Shard threads use whatever CPU time there is for smaller batches, so their CPU t
 | `-XX:+UseCondCardMark` | Two pairs of sites: no gain | Dropped |
 | The warm compiler at nice 12 instead of 6 | Two whole runs each, last four windows: p99 9.5–61 against 8.1–11.1. Code that was deoptimized stays slow for longer | Dropped |
 
-A further run of the variants was lost to the host, which withheld 1,028 CPU-seconds.
+A further run of the variants was lost to the host, which withheld 1,028 CPU-seconds. The kept changes together took the rate within the service level from 55,000 to 80,000 writes/s, and the worst window's p99 at 110,000 from 16–19 to 10–11 ms in the two undisturbed runs ([all runs](../docs/performance.md#standard-workload)). They cost 15% more CPU time per write at 55,000.
 
 ## What remains in the tail
 

@@ -77,7 +77,8 @@ ignores the other nodes' next four.
 | **Follow a lower term only if it is announced again, at least 1 s after it found the claim expired** | Chosen. Costs 2 s on the nodes that remember a wiped partition's term |
 
 Seed 9086192, one in 100,000, then diverged in the way that this left open: a node was paused for 3 s and isolated for 4 s,
-and read one stale announcement after each. Claims now age only while their shard runs, as Raft's timeouts do. A running
+and read one stale announcement after each. Claims now age only while their shard runs, as Raft's timeouts do. That
+also hid `follow-delayed-claim`, which now removes both defenses. A running
 node that hears nothing from the leader for 6 s, and two stale announcements 1 s apart, can still diverge.
 
 | Seeded bug | First failing seed | Reported as |
