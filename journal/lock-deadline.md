@@ -54,6 +54,10 @@ Without the addition, the backlog grew even while nothing was refused. East's co
 runs, so the refusals do not show what a faster catch-up costs. We chose 1, the least that always makes progress, because an
 unthrottled catch-up has [stalled writes before](returning-node.md).
 
+It may still have a cost. At 128,000 writes/s, the longest SDK write during a catch-up exceeded 3 s in two of three runs with
+this change and the others of that time, and in none without them ([runs](../docs/performance.md#failover)). The change was not
+measured alone. We kept it, because without it a partition can stay at two current replicas for as long as the load lasts.
+
 ## A power loss: the writes were late
 
 The three nodes of a site were stopped, killed after 10 s, and started with a new boot ID. Partitions served again 22 to 38 s
