@@ -8,7 +8,6 @@ import io.twinsite.node.FrameKind;
 import io.twinsite.node.NodeId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +76,9 @@ public final class ClusterRpc implements PeerListener {
 
     @Override
     public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
-        byte[] frame = Arrays.copyOf(buffer, length);
+        var frame = new ByteReader(buffer, 0, length);
         switch (kind) {
-            case RPC_REQUEST -> receiveRequest(connection, new ByteReader(frame));
+            case RPC_REQUEST -> receiveRequest(connection, frame);
             case RPC_RESPONSE -> receiveResponse(frame);
             default -> throw new MalformedDataException("frame does not belong on the RPC lane: kind=" + kind);
         }
@@ -106,7 +105,7 @@ public final class ClusterRpc implements PeerListener {
         if (target.equals(self)) {
             handlerExecutor.execute(() -> {
                 byte[] response = runHandler(callId, method, request);
-                eventLoop.execute(() -> receiveResponse(response));
+                eventLoop.execute(() -> receiveResponse(new ByteReader(response)));
             });
             return;
         }
@@ -141,8 +140,7 @@ public final class ClusterRpc implements PeerListener {
         }
     }
 
-    private void receiveResponse(byte[] frame) {
-        var reader = new ByteReader(frame);
+    private void receiveResponse(ByteReader reader) {
         long callId = reader.readVarLong();
         if (!reader.readBoolean()) {
             failCall(callId, "failed: " + reader.readString(), true);
