@@ -40,26 +40,24 @@ public final class Partition implements StateMachine {
 
     /** Executes a client's request. {@code callback} runs exactly once; for a refusal, during this call. */
     public void submit(Request request, Consumer<Response> callback) {
-        if (leader == null || log.isTransferringLeadership()) {
-            callback.accept(Replies.NOT_LEADER);
+        if (isServing()) {
+            requireLeader().submit(request, callback);
         } else {
-            leader.submit(request, callback);
+            callback.accept(Replies.NOT_LEADER);
         }
     }
 
     /** Returns false if {@link #submit} would now refuse a request that releases no lock, without reading its document. */
     public boolean isAcceptingRequests() {
-        return !state.getContext().getAdmission().isRequestLimitReached()
-                && leader != null
-                && !log.isTransferringLeadership();
+        return !state.getContext().getAdmission().isRequestLimitReached() && isServing();
     }
 
     /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */
     public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
-        if (leader == null || log.isTransferringLeadership()) {
-            callback.accept(Replies.NOT_LEADER);
+        if (isServing()) {
+            requireLeader().getConflictPurger().purgeConflicts(filter, callback);
         } else {
-            leader.getConflictPurger().purgeConflicts(filter, callback);
+            callback.accept(Replies.NOT_LEADER);
         }
     }
 
@@ -153,6 +151,10 @@ public final class Partition implements StateMachine {
             state.getClock().addProcessUptime(log.getRecoveredIndex());
             state.applyEntry(index, entry, null);
         }
+    }
+
+    private boolean isServing() {
+        return leader != null && !log.isTransferringLeadership();
     }
 
     private PartitionLeader requireLeader() {
