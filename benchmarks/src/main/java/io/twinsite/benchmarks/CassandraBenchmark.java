@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 
 /** Saturates the Cassandra cluster of cassandra/cluster.sh at LOCAL_QUORUM, and prints one line per period. */
@@ -69,11 +70,12 @@ public final class CassandraBenchmark {
         long initialLinkBytes = metrics.readCrossDatacenterBytes();
         long initialCpuNanos = metrics.readServerCpuNanos();
         var load = new UpsertLoad(IN_FLIGHT_PER_SITE, UpsertLoad.UNLIMITED_RATE);
-        load.runLoad(clients, duration);
-        long writeCount = load.getAcknowledgedCount();
+        var results = new ArrayList<UpsertLoad.PeriodResult>();
+        load.runLoad(clients, 1, duration, results::add);
+        long writeCount = results.getFirst().latencies().getSuccessCount();
         System.out.printf(
                 "cassandra: %s cpu_us_per_write=%d link_bytes_per_write=%d copies_per_write=%.2f hints=%d dropped=%d%n",
-                load.formatResult(),
+                results.getFirst().formatResult(),
                 (metrics.readServerCpuNanos() - initialCpuNanos) / 1000 / writeCount,
                 (metrics.readCrossDatacenterBytes() - initialLinkBytes) / writeCount,
                 (double) (metrics.readAppliedMutationCount() - initialAppliedCount) / (double) writeCount,

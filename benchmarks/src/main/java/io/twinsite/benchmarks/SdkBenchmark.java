@@ -39,7 +39,7 @@ public final class SdkBenchmark {
     private SdkBenchmark() {}
 
     /** Arguments: cluster.json, the writes per second per site (0 saturates), the period count, and its seconds. */
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
         ClusterFile clusterFile = ConfigFiles.read(Path.of(arguments[0]), ClusterFile.class);
         int ratePerSite = Integer.parseInt(arguments[1]);
         var clusters = new ArrayList<Cluster>();
@@ -53,16 +53,15 @@ public final class SdkBenchmark {
                     Site.fromName(site.name()),
                     createClient(clusters.getLast().bucket(clusterFile.bucket()), exceptionCounts));
         }
-        for (int period = 0; period < Integer.parseInt(arguments[2]); period++) {
-            var load = new UpsertLoad(
-                    ratePerSite == UpsertLoad.UNLIMITED_RATE ? CLOSED_LOOP_IN_FLIGHT : OPEN_LOOP_IN_FLIGHT,
-                    ratePerSite);
-            load.runLoad(clients, Duration.ofSeconds(Long.parseLong(arguments[3])));
+        var load = new UpsertLoad(
+                ratePerSite == UpsertLoad.UNLIMITED_RATE ? CLOSED_LOOP_IN_FLIGHT : OPEN_LOOP_IN_FLIGHT, ratePerSite);
+        Duration period = Duration.ofSeconds(Long.parseLong(arguments[3]));
+        load.runLoad(clients, Integer.parseInt(arguments[2]), period, result -> {
             System.out.println(
-                    "sdk: " + load.formatResult() + " exceptions=" + exceptionCounts + " sdk_retries=" + retryCounts);
+                    "sdk: " + result.formatResult() + " exceptions=" + exceptionCounts + " sdk_retries=" + retryCounts);
             retryCounts.clear();
             exceptionCounts.clear();
-        }
+        });
         clusters.forEach(Cluster::disconnect);
     }
 

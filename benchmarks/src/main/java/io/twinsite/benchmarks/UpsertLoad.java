@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
-/** One timed period of writes to both sites. Latency counts from the scheduled send time. */
+/** An uninterrupted load of writes to both sites. A latency counts from the scheduled send time, in the period of its response. */
 final class UpsertLoad {
     /** The rate that selects a closed loop. */
     static final int UNLIMITED_RATE = 0;
@@ -18,32 +20,48 @@ final class UpsertLoad {
         CompletionStage<?> sendUpsert(Upsert upsert);
     }
 
+    record PeriodResult(LatencyRecorder latencies, long elapsedNanos) {
+        String formatResult() {
+            return "writes_per_second=%.0f %s"
+                    .formatted(latencies.computeSuccessRate(elapsedNanos), latencies.formatSummary());
+        }
+    }
+
     private final int maxInFlightPerSite;
     private final int ratePerSite;
-    private final LatencyRecorder latencies = new LatencyRecorder();
-    private long elapsedNanos;
+    private LatencyRecorder latencies = new LatencyRecorder();
+    private long periodStartNanos;
 
     UpsertLoad(int maxInFlightPerSite, int ratePerSite) {
         this.maxInFlightPerSite = maxInFlightPerSite;
         this.ratePerSite = ratePerSite;
     }
 
-    void runLoad(Map<Site, SiteClient> clients, Duration duration) {
+    /** Passes each period's result to {@code listener}. The last period includes the wait for the remaining responses. */
+    void runLoad(Map<Site, SiteClient> clients, int periodCount, Duration period, Consumer<PeriodResult> listener)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + periodCount * period.toNanos();
+        periodStartNanos = startNanos;
         try (var senders = Executors.newFixedThreadPool(clients.size())) {
-            clients.forEach((site, client) ->
-                    senders.execute(() -> sendUpserts(site, client, startNanos + duration.toNanos())));
+            clients.forEach((site, client) -> senders.execute(() -> sendUpserts(site, client, deadlineNanos)));
+            for (int index = 1; index < periodCount; index++) {
+                TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
+                listener.accept(endPeriod());
+            }
         }
-        elapsedNanos = System.nanoTime() - startNanos;
+        listener.accept(endPeriod());
     }
 
-    long getAcknowledgedCount() {
-        return latencies.getSuccessCount();
+    private synchronized PeriodResult endPeriod() {
+        var result = new PeriodResult(latencies, System.nanoTime() - periodStartNanos);
+        latencies = new LatencyRecorder();
+        periodStartNanos += result.elapsedNanos();
+        return result;
     }
 
-    String formatResult() {
-        return "writes_per_second=%.0f %s"
-                .formatted(latencies.computeSuccessRate(elapsedNanos), latencies.formatSummary());
+    private synchronized void recordResponse(long scheduledNanos, boolean isSuccess) {
+        latencies.recordResponse(scheduledNanos, isSuccess);
     }
 
     private void sendUpserts(Site site, SiteClient client, long deadlineNanos) {
@@ -59,7 +77,7 @@ final class UpsertLoad {
                 LockSupport.parkNanos(scheduledNanos - System.nanoTime());
             }
             client.sendUpsert(source.generateUpsert()).whenComplete((_, error) -> {
-                latencies.recordResponse(scheduledNanos, error == null);
+                recordResponse(scheduledNanos, error == null);
                 permits.release();
             });
         }
