@@ -45,6 +45,11 @@ final class WalLogStore implements RaftLogStore {
     }
 
     @Override
+    public long getEntryOffset(int groupId, long index) {
+        return log.getEntryOffset(groupId, index);
+    }
+
+    @Override
     public boolean prefetchEntry(int groupId, long index) {
         return log.prefetchEntry(groupId, index);
     }

@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Selects the entries that one group may send to a peer, and holds its share of that peer's windows. */
 final class AppendWindow {
@@ -15,11 +16,13 @@ final class AppendWindow {
 
     private final GroupLog log;
     private final Peer peer;
+    private final BooleanSupplier isNeededForQuorum;
     private final Runnable onResumed;
     private final ArrayDeque<InflightAppend> inflightAppends = new ArrayDeque<>(4);
     private boolean isWaiting;
 
-    AppendWindow(GroupLog log, Peer peer, Runnable onResumed) {
+    AppendWindow(GroupLog log, Peer peer, BooleanSupplier isNeededForQuorum, Runnable onResumed) {
+        this.isNeededForQuorum = isNeededForQuorum;
         this.log = log;
         this.peer = peer;
         this.onResumed = onResumed;
@@ -28,6 +31,10 @@ final class AppendWindow {
     /** Returns the entries of the next append, possibly none, and counts them as in flight. */
     List<LogEntry> acquireEntries(long firstIndex) {
         boolean isCurrent = log.isCached(firstIndex);
+        boolean followsSweep = !isCurrent && !isNeededForQuorum.getAsBoolean();
+        if (followsSweep && isAheadOfSweep(firstIndex)) {
+            return List.of();
+        }
         PeerWindow window = isCurrent ? peer.currentWindow : peer.catchUpWindow;
         boolean isBypass = window.getFreeBytes() <= 0;
         long limitBytes = Math.min(window.getFreeBytes(), MAX_APPEND_BYTES);
@@ -37,7 +44,7 @@ final class AppendWindow {
         var entries = new ArrayList<LogEntry>(1);
         int byteCount = 0;
         for (long index = firstIndex; index <= log.getLastIndex() && byteCount < limitBytes; index++) {
-            LogEntry entry = log.tryReadEntry(index);
+            LogEntry entry = followsSweep && isAheadOfSweep(index) ? null : log.tryReadEntry(index);
             if (entry == null || (isBypass && GroupLog.getChargedBytes(entry) > limitBytes - byteCount)) {
                 break;
             }
@@ -60,6 +67,10 @@ final class AppendWindow {
             InflightAppend append = inflightAppends.removeFirst();
             append.window().release(append.byteCount());
         }
+    }
+
+    private boolean isAheadOfSweep(long index) {
+        return !log.isCached(index) && !peer.catchUpSweep.requestOffset(log.getStoreOffset(index));
     }
 
     private void resumeSending() {

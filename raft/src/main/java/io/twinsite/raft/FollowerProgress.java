@@ -51,12 +51,12 @@ final class FollowerProgress {
 
     private boolean isAdmissionSent;
 
-    FollowerProgress(Replica replica, Peer peer) {
+    FollowerProgress(Replica replica, Peer peer, FollowerSet followers) {
         this.replica = replica;
         this.shard = replica.shard;
         this.log = replica.log;
         this.peer = peer;
-        this.window = new AppendWindow(log, peer, this::sendPending);
+        this.window = new AppendWindow(log, peer, () -> followers.isNeededForQuorum(this), this::sendPending);
         // The last entry is the one that started the term or added this replica.
         this.nextIndex = log.getLastIndex();
         recordProgress();
@@ -110,8 +110,8 @@ final class FollowerProgress {
         if (state == State.SNAPSHOTTING) {
             return snapshot == null ? Long.MAX_VALUE : snapshot.snapshotIndex;
         }
-        if (!peer.isReachable()
-                || shard.getNowMillis() - lastProgressMillis >= shard.settings.getStallTimeoutMillis()) {
+        long progressMillis = Math.max(lastProgressMillis, peer.catchUpSweep.getLastAdvanceMillis());
+        if (!peer.isReachable() || shard.getNowMillis() - progressMillis >= shard.settings.getStallTimeoutMillis()) {
             return Long.MAX_VALUE;
         }
         return state == State.REPLICATING ? matchIndex : nextIndex - 1;

@@ -88,6 +88,17 @@ final class FollowerSet {
         return availableCount >= quorumSize;
     }
 
+    /** Returns whether commits wait for {@code follower}, because too few of the other voters have caught up. */
+    boolean isNeededForQuorum(FollowerProgress follower) {
+        boolean isVoter = false;
+        int caughtUpCount = 1;
+        for (FollowerProgress voter : voters) {
+            isVoter |= voter == follower;
+            caughtUpCount += voter != follower && voter.isCaughtUp() ? 1 : 0;
+        }
+        return isVoter && caughtUpCount < quorumSize;
+    }
+
     /** Runs every follower's timers, and returns whether any has something outstanding. */
     boolean tick() {
         boolean isOutstanding = false;
@@ -99,6 +110,6 @@ final class FollowerSet {
 
     private FollowerProgress openFollower(int nodeId) {
         FollowerProgress follower = findFollower(nodeId);
-        return follower != null ? follower : new FollowerProgress(replica, replica.shard.peers.openPeer(nodeId));
+        return follower != null ? follower : new FollowerProgress(replica, replica.shard.peers.openPeer(nodeId), this);
     }
 }

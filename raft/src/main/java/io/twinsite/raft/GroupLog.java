@@ -101,6 +101,10 @@ final class GroupLog {
         return high;
     }
 
+    long getStoreOffset(long index) {
+        return store.getEntryOffset(groupId, index);
+    }
+
     boolean isCached(long index) {
         return index > evictedIndex;
     }

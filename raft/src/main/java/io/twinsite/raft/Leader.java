@@ -61,8 +61,7 @@ final class Leader {
     long appendEntry(int type, byte[] payload) {
         long index = log.getLastIndex() + 1;
         replica.appendEntry(index, new LogEntry(replica.getTerm(), type, payload));
-        // Each new entry adds its own cost to the budget, so that a catch-up gains on the log at any write rate.
-        shard.readBackBytes.release(GroupLog.getReadBackBytes(payload));
+        shard.creditReadBack(GroupLog.getReadBackBytes(payload));
         return index;
     }
 

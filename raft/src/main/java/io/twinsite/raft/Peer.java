@@ -35,6 +35,8 @@ final class Peer {
     /** The window for entries read back from the log store, which therefore never delay current ones. */
     final PeerWindow catchUpWindow;
 
+    final CatchUpSweep catchUpSweep;
+
     private final RaftContext shard;
     private final Listener listener;
     private final SilenceTimeout silenceTimeout;
@@ -62,6 +64,7 @@ final class Peer {
         this.silenceTimeout = new SilenceTimeout(shard.settings);
         this.currentWindow = new PeerWindow(shard.settings.peerWindowBytes());
         this.catchUpWindow = new PeerWindow(shard.settings.peerWindowBytes() / 2);
+        this.catchUpSweep = new CatchUpSweep(shard.settings.getMaxCatchUpLeadBytes());
     }
 
     boolean isReachable() {
@@ -145,6 +148,7 @@ final class Peer {
             markUnreachable();
         }
         isNewProcess &= !hasSettled();
+        catchUpSweep.startTick(nowMillis);
         if (hasLostFrame && nowMillis >= nextLossEventMillis) {
             hasLostFrame = false;
             nextLossEventMillis = nowMillis + shard.settings.getRetryIntervalMillis();

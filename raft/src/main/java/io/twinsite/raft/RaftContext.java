@@ -13,6 +13,9 @@ final class RaftContext {
     /** Unlike {@link ReadBackRate}, this does not fall under load: a replay would never overtake the new entries. */
     private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
 
+    /** Smaller credits would be spent on appends of one entry each. */
+    private static final int MIN_READ_BACK_CREDIT_BYTES = 64 << 10;
+
     final int nodeId;
     final long bootNonce;
     final RaftSettings settings;
@@ -49,6 +52,7 @@ final class RaftContext {
     private long nowMillis;
     private long replayEndMillis;
     private long lastSnapshotId;
+    private long readBackCreditBytes;
     private boolean isEligibleByHost = true;
 
     RaftContext(
@@ -99,6 +103,15 @@ final class RaftContext {
         leaderReplayBytes.release(REPLAY_BYTES_PER_TICK);
         snapshotBytes.release(getSnapshotBytes(elapsedMillis));
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
+    }
+
+    /** Adds a new entry's cost to the read-back budget, so that a catch-up gains on the log at any write rate. */
+    void creditReadBack(long byteCount) {
+        readBackCreditBytes += byteCount;
+        if (readBackCreditBytes >= MIN_READ_BACK_CREDIT_BYTES) {
+            readBackBytes.release(readBackCreditBytes);
+            readBackCreditBytes = 0;
+        }
     }
 
     long createSnapshotId() {

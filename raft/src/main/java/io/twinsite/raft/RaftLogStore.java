@@ -26,6 +26,9 @@ public interface RaftLogStore {
     /** Returns the term at {@code index} in [firstIndex - 1, lastIndex] without I/O. The term at index 0 is 0. */
     long getTerm(int groupId, long index);
 
+    /** Returns about how many bytes of all groups precede a durable entry. Close entries are cheap to read together. */
+    long getEntryOffset(int groupId, long index);
+
     /** Returns true if the entry is being loaded in the background. Raft then asks again in a later turn. */
     default boolean prefetchEntry(int groupId, long index) {
         return false;

@@ -26,6 +26,7 @@ public record RaftSettings(
     private static final int TIMEOUTS_PER_STALL = 20;
     private static final int TIMEOUTS_PER_SETTLE_TIME = 4;
     private static final int FRAGMENTS_PER_WINDOW = 4;
+    private static final int WINDOWS_PER_CATCH_UP_LEAD = 8;
     private static final int MIB = 1 << 20;
 
     public RaftSettings {
@@ -56,6 +57,11 @@ public record RaftSettings(
 
     int getMaxFragmentBytes() {
         return peerWindowBytes / FRAGMENTS_PER_WINDOW;
+    }
+
+    /** Returns how far in the log store a group's catch-up may be ahead of the slowest one to the same peer. */
+    long getMaxCatchUpLeadBytes() {
+        return (long) peerWindowBytes * WINDOWS_PER_CATCH_UP_LEAD;
     }
 
     int getHeartbeatIntervalMillis() {

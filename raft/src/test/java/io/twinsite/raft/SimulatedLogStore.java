@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,7 +10,10 @@ import java.util.random.RandomGenerator;
 
 /** A log store with the weakest guarantee that the interface allows: a crash keeps any prefix of the unsynced writes. */
 final class SimulatedLogStore implements RaftLogStore {
+    static final int BYTES_PER_WRITE = 200;
+
     private static final class GroupImage {
+        final IdentityHashMap<LogEntry, Long> storeOffsets = new IdentityHashMap<>();
         final List<LogEntry> entries = new ArrayList<>();
         LogPosition base = LogPosition.ZERO;
         byte[] state;
@@ -96,6 +100,12 @@ final class SimulatedLogStore implements RaftLogStore {
     }
 
     @Override
+    public long getEntryOffset(int groupId, long index) {
+        GroupImage image = getImage(groupId);
+        return image.storeOffsets.get(image.entries.get(image.getOffset(index)));
+    }
+
+    @Override
     public LogEntry readEntry(int groupId, long index) {
         readCount++;
         GroupImage image = getImage(groupId);
@@ -104,7 +114,9 @@ final class SimulatedLogStore implements RaftLogStore {
 
     @Override
     public void appendEntry(int groupId, long index, LogEntry entry) {
+        long storeOffset = (long) writes.size() * BYTES_PER_WRITE;
         addWrite(groupId, image -> {
+            image.storeOffsets.put(entry, storeOffset);
             image.entries.subList(image.getOffset(index), image.entries.size()).clear();
             image.entries.add(entry);
         });

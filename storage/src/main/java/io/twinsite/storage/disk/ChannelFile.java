@@ -4,13 +4,14 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Writes through one channel, which may bypass the page cache, and reads through another, which uses it. */
-record ChannelFile(FileChannel writeChannel, FileChannel readChannel) implements DiskFile {
+record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel) implements DiskFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelFile.class);
 
     /** Also bounds the temporary direct buffer that the JDK caches for each reading thread. */
@@ -38,9 +39,17 @@ record ChannelFile(FileChannel writeChannel, FileChannel readChannel) implements
 
     @Override
     public Future<?> prefetchRange(long fromPosition, long toPosition) {
+        return runInBackground(() -> cacheRange(fromPosition, toPosition));
+    }
+
+    @Override
+    public Future<?> evictPages() {
+        return runInBackground(() -> PageCache.evictFile(path));
+    }
+
+    private static Future<?> runInBackground(Runnable task) {
         return CompletableFuture.runAsync(
-                () -> cacheRange(fromPosition, toPosition),
-                Thread.ofPlatform().name("wal-prefetch").daemon()::start);
+                task, Thread.ofPlatform().name("wal-prefetch").daemon()::start);
     }
 
     private void cacheRange(long fromPosition, long toPosition) {

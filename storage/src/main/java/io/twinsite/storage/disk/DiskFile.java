@@ -15,6 +15,9 @@ public interface DiskFile extends Closeable {
     /** Starts caching a range that will be read soon. */
     Future<?> prefetchRange(long fromPosition, long toPosition);
 
+    /** Starts freeing the file's cached pages. */
+    Future<?> evictPages();
+
     /** Writes the remaining bytes of {@code buffer}, which came from {@link Disk#allocateWriteBuffer}. */
     void writeBlocks(long position, ByteBuffer buffer) throws IOException;
 

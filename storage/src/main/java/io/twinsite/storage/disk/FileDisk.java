@@ -47,7 +47,7 @@ public final class FileDisk implements Disk {
     @Override
     public DiskFile openFile(String name) throws IOException {
         Path path = directory.resolve(name);
-        return new ChannelFile(FileChannel.open(path, writeOptions), FileChannel.open(path));
+        return new ChannelFile(path, FileChannel.open(path, writeOptions), FileChannel.open(path));
     }
 
     @Override

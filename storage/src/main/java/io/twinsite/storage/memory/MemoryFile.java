@@ -42,6 +42,11 @@ final class MemoryFile implements DiskFile {
     }
 
     @Override
+    public Future<?> evictPages() {
+        return CompletableFuture.allOf();
+    }
+
+    @Override
     public void writeBlocks(long position, ByteBuffer buffer) throws IOException {
         int start = Math.toIntExact(position);
         int end = start + buffer.remaining();

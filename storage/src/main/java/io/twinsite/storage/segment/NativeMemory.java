@@ -4,11 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.twinsite.storage.NativeFunction;
 import io.twinsite.storage.StorageException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Calls the C library's memory functions. The JDK's arenas do not fit memory that is resized often and used by several
@@ -16,19 +15,19 @@ import java.lang.invoke.MethodHandle;
  */
 public final class NativeMemory {
     private static final int MADV_RANDOM = 1;
-    private static final MethodHandle CALLOC =
-            linkFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
-    private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
-    private static final MethodHandle MADVISE =
-            linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-    private static final MethodHandle MINCORE =
-            linkFunction("mincore", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS));
+    private static final NativeFunction CALLOC =
+            new NativeFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+    private static final NativeFunction FREE = new NativeFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+    private static final NativeFunction MADVISE =
+            new NativeFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+    private static final NativeFunction MINCORE =
+            new NativeFunction("mincore", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS));
 
     private NativeMemory() {}
 
     /** Returns zeroed memory, which the caller must pass to {@link #freeMemory} exactly once. */
     public static MemorySegment allocateMemory(long byteCount) {
-        var memory = (MemorySegment) callFunction(CALLOC, 1L, byteCount);
+        var memory = (MemorySegment) CALLOC.call(1L, byteCount);
         if (memory.address() == 0) {
             throw new OutOfMemoryError("cannot allocate native memory: byteCount=" + byteCount);
         }
@@ -36,39 +35,26 @@ public final class NativeMemory {
     }
 
     public static void freeMemory(MemorySegment memory) {
-        callFunction(FREE, memory);
+        FREE.call(memory);
     }
 
     /** Disables readahead for page faults in {@code mapping}. */
     static void adviseRandomAccess(MemorySegment mapping) {
-        checkStatus("madvise", callFunction(MADVISE, mapping, mapping.byteSize(), MADV_RANDOM));
+        checkStatus("madvise", MADVISE.call(mapping, mapping.byteSize(), MADV_RANDOM));
     }
 
     /** Sets the lowest bit of one byte of {@code pageFlags} for each cached page of {@code mapping}. */
     static void readResidency(MemorySegment mapping, MemorySegment pageFlags) {
-        checkStatus("mincore", callFunction(MINCORE, mapping, mapping.byteSize(), pageFlags));
+        checkStatus("mincore", MINCORE.call(mapping, mapping.byteSize(), pageFlags));
     }
 
     static int getPageBytes() {
-        return (int) callFunction(linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)));
+        return (int) new NativeFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)).call();
     }
 
     private static void checkStatus(String functionName, Object status) {
         if ((int) status != 0) {
             throw new StorageException("system call failed: function=" + functionName);
-        }
-    }
-
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-    }
-
-    private static Object callFunction(MethodHandle function, Object... arguments) {
-        try {
-            return function.invokeWithArguments(arguments);
-        } catch (Throwable failure) {
-            throw new StorageException("native call failed: function=" + function, failure);
         }
     }
 }

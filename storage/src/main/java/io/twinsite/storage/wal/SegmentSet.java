@@ -55,6 +55,14 @@ final class SegmentSet implements Closeable {
         return segments.size();
     }
 
+    /** Frees the prefetched pages of a segment, if it is open. Thread-safe. */
+    void evictPages(int number) {
+        WalSegment segment = segments.get(number);
+        if (segment != null) {
+            segment.getPrefetch().evictPages();
+        }
+    }
+
     void closeSegment(int number) throws IOException {
         getSegment(number).close();
         segments.remove(number);

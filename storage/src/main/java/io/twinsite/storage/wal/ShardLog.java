@@ -1,6 +1,5 @@
 package io.twinsite.storage.wal;
 
-import io.twinsite.model.ByteReader;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -88,12 +87,13 @@ public final class ShardLog {
 
     /** Reads back an entry of a batch that {@link #pollDurableBatch} has covered, and verifies its checksums. */
     public WalEntry readEntry(int groupId, long index) {
+        return log.readEntry(getDurableAddress(groupId, index), getTerm(groupId, index));
+    }
+
+    /** Returns about how many bytes the log had received before a durable entry. */
+    public long getEntryOffset(int groupId, long index) {
         long address = getDurableAddress(groupId, index);
-        var prefix = new ByteReader(log.readBytes(address, WalBatch.ENTRY_PREFIX_BYTES));
-        return new WalEntry(
-                getTerm(groupId, index),
-                prefix.readByte(),
-                log.readBytes(address + WalBatch.ENTRY_PREFIX_BYTES, prefix.readInt()));
+        return (long) WalAddress.getSegmentNumber(address) * options.segmentBytes() + WalAddress.getOffset(address);
     }
 
     /** Writes an entry at {@code index} in [firstIndex, lastIndex + 1], and discards every later entry. */

@@ -1,5 +1,6 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.model.ByteReader;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
@@ -9,29 +10,24 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 
 /** One file of the log: a sequence of commits. One thread appends; any thread may read what is durable. */
 final class WalSegment implements Closeable {
     private static final String FILE_SUFFIX = ".wal";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9]{10}" + Pattern.quote(FILE_SUFFIX));
-    private static final int MIN_PREFETCH_SECTORS = 256;
+    private static final int SMALL_ENTRY_BYTES = 2 * Sector.PAYLOAD_BYTES;
     private static final byte[] PADDING = new byte[Sector.PAYLOAD_BYTES];
 
     private final int number;
     private final DiskFile file;
+    private final SegmentPrefetch prefetch;
     private volatile int endSector;
-
-    // Sectors below prefetchStartSector are cached, and those below prefetchEndSector once the prefetch is done.
-    private Future<?> prefetch = CompletableFuture.allOf();
-    private int prefetchStartSector;
-    private int prefetchEndSector;
 
     WalSegment(Disk disk, int number) throws IOException {
         this.number = number;
         this.file = disk.openFile(getFileName(number));
+        this.prefetch = new SegmentPrefetch(file);
     }
 
     static String getFileName(int number) {
@@ -54,15 +50,19 @@ final class WalSegment implements Closeable {
         return file;
     }
 
+    SegmentPrefetch getPrefetch() {
+        return prefetch;
+    }
+
     /** Returns the index of the sector after the last commit. */
     int getEndSector() {
         return endSector;
     }
 
     /** Extends the segment over a commit that recovery has just read. */
-    synchronized void markRecoveredThrough(int sectorIndex) {
+    void markRecoveredThrough(int sectorIndex) {
         endSector = sectorIndex;
-        prefetchEndSector = sectorIndex;
+        prefetch.markCachedThrough(sectorIndex);
     }
 
     /** Returns the address of the first payload byte after the last commit. */
@@ -90,18 +90,19 @@ final class WalSegment implements Closeable {
 
     /** Reads and verifies {@code length} payload bytes of one commit. */
     byte[] readPayload(int payloadOffset, int length) throws IOException {
-        int firstSector = payloadOffset / Sector.PAYLOAD_BYTES;
-        int skippedBytes = payloadOffset % Sector.PAYLOAD_BYTES;
-        var payload = ByteBuffer.allocate(length);
-        for (Sector sector : readSectors(firstSector, Math.ceilDiv(skippedBytes + length, Sector.PAYLOAD_BYTES))) {
-            if (!sector.belongsToSegment(number)) {
-                throw createCorruptionException("sector is damaged", sector.index());
-            }
-            int byteCount = Math.min(payload.remaining(), Sector.PAYLOAD_BYTES - skippedBytes);
-            payload.put(sector.buffer().slice(sector.offset() + Sector.HEADER_BYTES + skippedBytes, byteCount));
-            skippedBytes = 0;
-        }
-        return payload.array();
+        return extractPayload(readCoveringSectors(payloadOffset, length), payloadOffset, length);
+    }
+
+    /** Reads and verifies the entry whose prefix is at {@code payloadOffset}. A small entry takes one read call. */
+    WalEntry readEntry(int payloadOffset, long term) throws IOException {
+        List<Sector> sectors = readCoveringSectors(payloadOffset, SMALL_ENTRY_BYTES);
+        var prefix = new ByteReader(extractPayload(sectors, payloadOffset, WalBatch.ENTRY_PREFIX_BYTES));
+        int type = prefix.readByte();
+        int length = prefix.readInt();
+        int bodyOffset = payloadOffset + WalBatch.ENTRY_PREFIX_BYTES;
+        boolean isCovered = length <= (sectors.getLast().index() + 1) * Sector.PAYLOAD_BYTES - bodyOffset;
+        return new WalEntry(
+                term, type, isCovered ? extractPayload(sectors, bodyOffset, length) : readPayload(bodyOffset, length));
     }
 
     List<Sector> readSectors(int firstSector, int sectorCount) throws IOException {
@@ -114,23 +115,6 @@ final class WalSegment implements Closeable {
         return sectors;
     }
 
-    /**
-     * Returns whether {@code payloadOffset} is being cached in the background. All commits are cached together, because a
-     * node that needs one group's entries needs those of the others too.
-     */
-    synchronized boolean prefetchPayload(int payloadOffset) {
-        int sectorIndex = payloadOffset / Sector.PAYLOAD_BYTES;
-        if (prefetch.isDone()
-                && sectorIndex >= prefetchEndSector
-                && endSector - prefetchEndSector >= MIN_PREFETCH_SECTORS) {
-            prefetchStartSector = prefetchEndSector;
-            prefetchEndSector = endSector;
-            prefetch = file.prefetchRange(
-                    Sector.getFilePosition(prefetchStartSector), Sector.getFilePosition(prefetchEndSector));
-        }
-        return sectorIndex >= prefetchStartSector && !prefetch.isDone();
-    }
-
     CorruptionException createCorruptionException(String problem, int sectorIndex) {
         return new CorruptionException("write-ahead log %s: file=%s, position=%d"
                 .formatted(problem, getFileName(number), Sector.getFilePosition(sectorIndex)));
@@ -139,6 +123,30 @@ final class WalSegment implements Closeable {
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private List<Sector> readCoveringSectors(int payloadOffset, int length) throws IOException {
+        return readSectors(
+                payloadOffset / Sector.PAYLOAD_BYTES,
+                Math.ceilDiv(payloadOffset % Sector.PAYLOAD_BYTES + length, Sector.PAYLOAD_BYTES));
+    }
+
+    /** Verifies only those of {@code sectors} that hold the range. The others may be beyond the last commit. */
+    private byte[] extractPayload(List<Sector> sectors, int payloadOffset, int length) {
+        byte[] payload = new byte[length];
+        for (int copiedBytes = 0; copiedBytes < length; ) {
+            int offset = payloadOffset + copiedBytes;
+            Sector sector = sectors.get(
+                    offset / Sector.PAYLOAD_BYTES - sectors.getFirst().index());
+            if (!sector.belongsToSegment(number)) {
+                throw createCorruptionException("sector is damaged", sector.index());
+            }
+            int skippedBytes = offset % Sector.PAYLOAD_BYTES;
+            int byteCount = Math.min(length - copiedBytes, Sector.PAYLOAD_BYTES - skippedBytes);
+            sector.buffer().get(sector.offset() + Sector.HEADER_BYTES + skippedBytes, payload, copiedBytes, byteCount);
+            copiedBytes += byteCount;
+        }
+        return payload;
     }
 
     /** Copies one sector's payload from {@code parts}, and returns the index of the first part that has more. */

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog implements AutoCloseable {
     private static final int TARGET_COMMIT_BYTES = 4 << 20;
 
+    /**
+     * A catch-up reads the log in order, and reuses the pages that are this far behind it. New pages would displace
+     * documents, and cost a virtual machine up to 15 times the CPU time (journal/returning-node.md).
+     */
+    private static final int READ_CACHE_BYTES = 256 << 20;
+
     private final WalOptions options;
     private final SegmentSet segments;
     private final Runnable submitListener;
@@ -151,14 +157,20 @@ public final class WriteAheadLog implements AutoCloseable {
         return activeSegment.getNumber();
     }
 
+    /** Starts caching {@code address} if needed, and returns whether a read would wait for that. */
     boolean prefetchBytes(long address) {
-        return segments.getSegment(WalAddress.getSegmentNumber(address)).prefetchPayload(WalAddress.getOffset(address));
+        WalSegment segment = segments.getSegment(WalAddress.getSegmentNumber(address));
+        int sectorIndex = WalAddress.getOffset(address) / Sector.PAYLOAD_BYTES;
+        if (segment.getPrefetch().startIfMissing(sectorIndex, segment.getEndSector())) {
+            segments.evictPages(segment.getNumber() - Math.ceilDiv(READ_CACHE_BYTES, options.segmentBytes()));
+        }
+        return segment.getPrefetch().isLoading(sectorIndex);
     }
 
-    byte[] readBytes(long address, int length) {
+    WalEntry readEntry(long address, long term) {
         WalSegment segment = segments.getSegment(WalAddress.getSegmentNumber(address));
         try {
-            return segment.readPayload(WalAddress.getOffset(address), length);
+            return segment.readEntry(WalAddress.getOffset(address), term);
         } catch (IOException exception) {
             throw new StorageException(describeFailure("read", segment), exception);
         }
