@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /** A log store with the weakest guarantee that the interface allows: a crash keeps any prefix of the unsynced writes. */
 final class SimulatedLogStore implements RaftLogStore {
-    static final int BYTES_PER_WRITE = 200;
+    private static final int BYTES_PER_WRITE = 200;
 
     private static final class GroupImage {
         final IdentityHashMap<LogEntry, Long> storeOffsets = new IdentityHashMap<>();
@@ -29,7 +29,7 @@ final class SimulatedLogStore implements RaftLogStore {
     private final List<Write> writes = new ArrayList<>();
     private int submittedWriteCount;
     private int durableWriteCount;
-    private long readCount;
+    private final List<Long> readOffsets = new ArrayList<>();
 
     SimulatedLogStore copyAfterCrash(RandomGenerator random) {
         return copyWrites(
@@ -59,8 +59,8 @@ final class SimulatedLogStore implements RaftLogStore {
         durableWriteCount = (int) batchNumber;
     }
 
-    long getReadCount() {
-        return readCount;
+    List<Long> getReadOffsets() {
+        return readOffsets;
     }
 
     @Override
@@ -107,7 +107,7 @@ final class SimulatedLogStore implements RaftLogStore {
 
     @Override
     public LogEntry readEntry(int groupId, long index) {
-        readCount++;
+        readOffsets.add(getEntryOffset(groupId, index));
         GroupImage image = getImage(groupId);
         return image.entries.get(image.getOffset(index));
     }

@@ -103,8 +103,12 @@ final class SimulatedNode implements RaftHost {
         return state != null && PersistentState.decode(state).isClearPending();
     }
 
+    List<Long> getLogReadOffsets() {
+        return disk.logStore().getReadOffsets();
+    }
+
     long getLogReadCount() {
-        return disk.logStore().getReadCount();
+        return getLogReadOffsets().size();
     }
 
     void storeValues(int groupId, List<Long> values) {
