@@ -2,17 +2,16 @@
 # Measures the longest write stall that the official Java SDK sees while a node is paused, and another is killed.
 # `twinsite bench` supplies the background load and checks the promises. The script fails if either client fails.
 #
-#   failover.sh [RATE]   background writes per second per site; by default 70% of the peak, which it always measures first
+#   failover.sh [RATE]   background writes per second per site; by default 70% of the peak, which it measures first
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
 readonly PERCENT_OF_PEAK=70 SITE_COUNT=2 SDK_RATE=1000
-readonly KEY_PREFIX=failover START_DELAY_SECONDS=5 PERIOD_SECONDS=10 WARMUP_PERIODS=2 MEASURED_PERIODS=10
+readonly PRELOAD_SECONDS=20 PERIOD_SECONDS=10 WARMUP_PERIODS=2 MEASURED_PERIODS=10
 
 # Prints the saturation rate of both sites together.
 measure_peak_rate() {
-  run_bench --concurrency 2048 --warmup 45s --duration 15s --key-prefix "$KEY_PREFIX" |
-    sed -n 's/^PASSED: .*writes_per_second=\([0-9]*\).*/\1/p'
+  run_bench --concurrency 2048 --warmup 45s --duration 15s | sed -n 's/^PASSED: .*writes_per_second=\([0-9]*\).*/\1/p'
 }
 
 sleep_until() {
@@ -27,12 +26,14 @@ run_node_command() {
 
 build_benchmarks
 start_twinsite --link-delay 40ms
-peak_rate=$(measure_peak_rate)
-rate=${1:-$((peak_rate * PERCENT_OF_PEAK / 100 / SITE_COUNT))}
-echo "peak_writes_per_second=$peak_rate rate_per_site=$rate"
-start_time=$((EPOCHSECONDS + START_DELAY_SECONDS))
-run_bench --rate "$rate" --ignore-service-level --key-prefix "$KEY_PREFIX" --skip-preload \
-  --start-at "$(date --utc --date "@$start_time" +%FT%TZ)" \
+rate=${1:-}
+if [[ -z $rate ]]; then
+  peak_rate=$(measure_peak_rate)
+  rate=$((peak_rate * PERCENT_OF_PEAK / 100 / SITE_COUNT))
+  echo "peak_writes_per_second=$peak_rate rate_per_site=$rate"
+fi
+start_time=$((EPOCHSECONDS + PRELOAD_SECONDS))
+run_bench --rate "$rate" --ignore-service-level --start-at "$(date --utc --date "@$start_time" +%FT%TZ)" \
   --warmup $((WARMUP_PERIODS * PERIOD_SECONDS))s --duration $((MEASURED_PERIODS * PERIOD_SECONDS))s &
 bench_pid=$!
 sleep_until "$start_time"

@@ -18,6 +18,10 @@ final class LatencyRecorder {
         return latencyNanos.getTotalCount() - errorCount.sum();
     }
 
+    long getErrorCount() {
+        return errorCount.sum();
+    }
+
     /** Returns the successful requests per second. */
     double computeSuccessRate(long elapsedNanos) {
         return (double) getSuccessCount() * 1e9 / (double) elapsedNanos;

@@ -19,10 +19,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -56,13 +58,26 @@ public final class SdkBenchmark {
         var load = new UpsertLoad(
                 ratePerSite == UpsertLoad.UNLIMITED_RATE ? CLOSED_LOOP_IN_FLIGHT : OPEN_LOOP_IN_FLIGHT, ratePerSite);
         Duration period = Duration.ofSeconds(Long.parseLong(arguments[3]));
-        load.runLoad(clients, Integer.parseInt(arguments[2]), period, result -> {
-            System.out.println(
-                    "sdk: " + result.formatResult() + " exceptions=" + exceptionCounts + " sdk_retries=" + retryCounts);
-            retryCounts.clear();
-            exceptionCounts.clear();
-        });
-        clusters.forEach(Cluster::disconnect);
+        var errorCount = new LongAdder();
+        try {
+            load.runLoad(clients, Integer.parseInt(arguments[2]), period, result -> {
+                errorCount.add(result.latencies().getErrorCount());
+                System.out.printf(
+                        "sdk: %s exceptions=%s sdk_retries=%s%n",
+                        result.formatResult(), drainCounts(exceptionCounts), drainCounts(retryCounts));
+            });
+        } finally {
+            clusters.forEach(Cluster::disconnect);
+        }
+        if (errorCount.sum() > 0) {
+            throw new IllegalStateException("writes failed: error_count=" + errorCount.sum());
+        }
+    }
+
+    private static <K> Map<K, Integer> drainCounts(Map<K, Integer> counts) {
+        var drainedCounts = new LinkedHashMap<K, Integer>();
+        counts.keySet().forEach(key -> drainedCounts.put(key, counts.remove(key)));
+        return drainedCounts;
     }
 
     private static void countRetries(Cluster cluster, Map<RetryReason, Integer> retryCounts) {

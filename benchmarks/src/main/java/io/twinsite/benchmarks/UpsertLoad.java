@@ -3,7 +3,9 @@ package io.twinsite.benchmarks;
 import io.twinsite.benchmarks.UpsertSource.Upsert;
 import io.twinsite.model.Site;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -43,12 +45,15 @@ final class UpsertLoad {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + periodCount * period.toNanos();
         periodStartNanos = startNanos;
-        try (var senders = Executors.newFixedThreadPool(clients.size())) {
-            clients.forEach((site, client) -> senders.execute(() -> sendUpserts(site, client, deadlineNanos)));
+        try (var executor = Executors.newFixedThreadPool(clients.size())) {
+            var senders = new ArrayList<CompletableFuture<Void>>();
+            clients.forEach((site, client) ->
+                    senders.add(CompletableFuture.runAsync(() -> sendUpserts(site, client, deadlineNanos), executor)));
             for (int index = 1; index < periodCount; index++) {
                 TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
                 listener.accept(endPeriod());
             }
+            senders.forEach(CompletableFuture::join);
         }
         listener.accept(endPeriod());
     }

@@ -16,13 +16,13 @@ final class AppendWindow {
 
     private final GroupLog log;
     private final Peer peer;
-    private final BooleanSupplier isNeededForQuorum;
+    private final BooleanSupplier isSpareVoter;
     private final Runnable onResumed;
     private final ArrayDeque<InflightAppend> inflightAppends = new ArrayDeque<>(4);
     private boolean isWaiting;
 
-    AppendWindow(GroupLog log, Peer peer, BooleanSupplier isNeededForQuorum, Runnable onResumed) {
-        this.isNeededForQuorum = isNeededForQuorum;
+    AppendWindow(GroupLog log, Peer peer, BooleanSupplier isSpareVoter, Runnable onResumed) {
+        this.isSpareVoter = isSpareVoter;
         this.log = log;
         this.peer = peer;
         this.onResumed = onResumed;
@@ -31,7 +31,8 @@ final class AppendWindow {
     /** Returns the entries of the next append, possibly none, and counts them as in flight. */
     List<LogEntry> acquireEntries(long firstIndex) {
         boolean isCurrent = log.isCached(firstIndex);
-        boolean followsSweep = !isCurrent && !isNeededForQuorum.getAsBoolean();
+        // Commits must not wait for the sweep, and a new learner would take it back to the start of the log.
+        boolean followsSweep = !isCurrent && isSpareVoter.getAsBoolean();
         if (followsSweep && isAheadOfSweep(firstIndex)) {
             return List.of();
         }

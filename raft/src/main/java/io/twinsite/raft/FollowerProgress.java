@@ -56,7 +56,7 @@ final class FollowerProgress {
         this.shard = replica.shard;
         this.log = replica.log;
         this.peer = peer;
-        this.window = new AppendWindow(log, peer, () -> followers.isNeededForQuorum(this), this::sendPending);
+        this.window = new AppendWindow(log, peer, () -> followers.isSpareVoter(this), this::sendPending);
         // The last entry is the one that started the term or added this replica.
         this.nextIndex = log.getLastIndex();
         recordProgress();
@@ -87,6 +87,11 @@ final class FollowerProgress {
                         >= Math.max(
                                 1,
                                 replica.getMemberships().committed().position().index());
+    }
+
+    boolean isAcknowledgementOverdue() {
+        return matchIndex < log.getLastIndex()
+                && shard.getNowMillis() - lastProgressMillis >= shard.settings.getRetryIntervalMillis();
     }
 
     boolean needsBarrier() {

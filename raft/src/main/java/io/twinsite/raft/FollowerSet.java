@@ -88,15 +88,15 @@ final class FollowerSet {
         return availableCount >= quorumSize;
     }
 
-    /** Returns whether commits wait for {@code follower}, because too few of the other voters have caught up. */
-    boolean isNeededForQuorum(FollowerProgress follower) {
+    /** Returns whether {@code follower} is a voter without which the others commit. */
+    boolean isSpareVoter(FollowerProgress follower) {
         boolean isVoter = false;
-        int caughtUpCount = 1;
+        int committingCount = 1;
         for (FollowerProgress voter : voters) {
             isVoter |= voter == follower;
-            caughtUpCount += voter != follower && voter.isCaughtUp() ? 1 : 0;
+            committingCount += voter != follower && voter.isCaughtUp() && !voter.isAcknowledgementOverdue() ? 1 : 0;
         }
-        return isVoter && caughtUpCount < quorumSize;
+        return isVoter && committingCount >= quorumSize;
     }
 
     /** Runs every follower's timers, and returns whether any has something outstanding. */

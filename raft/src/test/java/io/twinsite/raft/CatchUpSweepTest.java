@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpSweepTest {
     private static final RaftSettings SETTINGS = new RaftSettings(6, 500, 2_000, 50_000, 256, 1, 10_000);
@@ -38,10 +40,16 @@ class CatchUpSweepTest {
         }
     }
 
-    @Test
-    void letsGroupPassTheSweepWhenItsQuorumNeedsTheFollower() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void letsGroupPassTheSweepWhenItsQuorumNeedsTheFollower(boolean isOtherFollowerReachable) {
         startSlowCatchUp();
-        cluster.network.isolateNode(2);
+        if (isOtherFollowerReachable) {
+            cluster.getNode(2).minSyncMillis = 50_000;
+            cluster.getNode(2).maxSyncMillis = 50_000;
+        } else {
+            cluster.network.isolateNode(2);
+        }
 
         cluster.commitValues(QUIET_GROUP, 1);
 
@@ -59,6 +67,25 @@ class CatchUpSweepTest {
         cluster.waitUntilConverged();
 
         assertThat(cluster.getEventCount("import started")).isZero();
+    }
+
+    @Test
+    void doesNotHoldVoterBackForLearnerThatReadsOlderEntries() {
+        var largerCluster = SimulatedCluster.startConverged(4, SETTINGS);
+        var target = Membership.ofVoters(List.of(1, 2, 4), 1);
+        largerCluster.waitUntil(() -> largerCluster.advanceMembership(QUIET_GROUP, target));
+        largerCluster.commitValues(BUSY_GROUP, BACKLOG_ENTRY_COUNT);
+        largerCluster.network.isolateNode(4);
+        largerCluster.loop.advanceTime(1_000);
+        long lastValue = largerCluster.commitValues(QUIET_GROUP, 100);
+        largerCluster.getNode(4).minSyncMillis = 100;
+        largerCluster.getNode(4).maxSyncMillis = 100;
+        largerCluster.network.healLinks();
+
+        largerCluster.waitUntil(() -> largerCluster.advanceMembership(BUSY_GROUP, target)
+                || largerCluster.getValues(4, QUIET_GROUP).contains(lastValue));
+
+        assertThat(largerCluster.getStatus(4, BUSY_GROUP).lastIndex()).isBetween(1L, BACKLOG_ENTRY_COUNT / 2L);
     }
 
     /** Starts a catch-up in which all of the busy group's entries precede those of the quiet group. */
