@@ -63,6 +63,9 @@ final class Election {
         if (successorId == 0) {
             schedulePreVote();
         } else if (successorId == shard.nodeId && canCampaign()) {
+            if (replica.getMemberships().getLatest().preferredLeader() == shard.nodeId) {
+                shard.returnPacer.recordReceivedReturn();
+            }
             startVote();
         } else {
             awaitOutcome();

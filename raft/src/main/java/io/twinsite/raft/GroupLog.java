@@ -142,6 +142,7 @@ final class GroupLog {
         lastTerm = entry.term();
         hasUnwatchedEntries = true;
         store.appendEntry(groupId, index, entry);
+        shard.returnPacer.recordAppendedEntry();
         shard.durability.recordWrite();
         shard.dirtyGroups.add(groupId);
     }

@@ -80,21 +80,28 @@ final class LeadershipTransfer {
         }
         for (FollowerProgress voter : followers.getVoters()) {
             if (isBetterLeader(voter.peer)) {
-                startTransferToAny(peer -> isBetterLeader(peer) && hasSettled(peer));
+                startTransferToBetterLeader();
                 return true;
             }
         }
         return false;
     }
 
+    private void startTransferToBetterLeader() {
+        if (!shard.isLeadershipEligible()) {
+            startTransferToAny(this::isBetterLeader);
+        } else if (shard.returnPacer.canStartReturn()) {
+            // Leadership stays away from a node that flaps or has just booted.
+            startTransferToAny(peer -> isBetterLeader(peer) && peer.hasSettled());
+            if (isActive()) {
+                shard.returnPacer.recordStartedReturn();
+            }
+        }
+    }
+
     private boolean isBetterLeader(Peer peer) {
         return peer.canLead()
                 && (peer.nodeId == replica.getMemberships().getLatest().preferredLeader()
                         || !shard.isLeadershipEligible());
-    }
-
-    /** Keeps leadership away from a node that flaps or has just booted, unless this node must give it up. */
-    private boolean hasSettled(Peer peer) {
-        return !shard.isLeadershipEligible() || peer.hasSettled();
     }
 }

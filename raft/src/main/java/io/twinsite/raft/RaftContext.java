@@ -46,6 +46,8 @@ final class RaftContext {
     final Budget snapshotImports;
     final Budget automaticTransfers = new Budget(LeadershipTransfer.MAX_STARTS_PER_TICK);
 
+    final ReturnPacer returnPacer = new ReturnPacer();
+
     private final ReadBackRate readBackRate = new ReadBackRate();
     private final NodeClock clock;
     private long lastTickMillis;
@@ -98,6 +100,7 @@ final class RaftContext {
         long elapsedMillis = Math.min(tickMillis - lastTickMillis, settings.getHeartbeatIntervalMillis());
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
+        returnPacer.advanceTime(elapsedMillis);
         readBackBytes.release(readBackRate.adjustBytesPerTick(elapsedMillis));
         followerReplayBytes.release(REPLAY_BYTES_PER_TICK);
         leaderReplayBytes.release(REPLAY_BYTES_PER_TICK);
@@ -126,9 +129,9 @@ final class RaftContext {
         return isEligibleByHost && !isDiskStalled();
     }
 
-    /** A shard that is replaying its log keeps its leaderships, but takes more only if no other replica can. */
+    /** A shard that is replaying its log or declining returns keeps its leaderships, but takes more only if no other replica can. */
     boolean acceptsLeadership() {
-        return isLeadershipEligible() && nowMillis >= replayEndMillis;
+        return isLeadershipEligible() && nowMillis >= replayEndMillis && !returnPacer.isDeclining();
     }
 
     /** Notes that a group has more to replay, and tries again in the next tick. */

@@ -8,7 +8,7 @@ final class ReadBackRate {
     static final int MAX_BYTES_PER_TICK = 2 << 20;
     static final int MIN_BYTES_PER_TICK = 192 << 10;
     private static final int INCREMENT_BYTES = 32 << 10;
-    private static final int LATE_TICK_MILLIS = 25;
+    static final int LATE_TICK_MILLIS = 25;
 
     private int bytesPerTick = MAX_BYTES_PER_TICK;
 
