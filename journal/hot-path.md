@@ -116,8 +116,21 @@ Shard threads use whatever CPU time there is for smaller batches, so their CPU t
 | `-XX:+UseCondCardMark` | Two pairs of sites: no gain | Dropped |
 | The warm compiler at nice 12 instead of 6 | Two whole runs each, last four windows: p99 9.5–61 against 8.1–11.1. Code that was deoptimized stays slow for longer | Dropped |
 
-A further run of the variants was lost to the host, which withheld 1,028 CPU-seconds. The kept changes together took the rate within the service level from 55,000 to 80,000 writes/s, and the worst window's p99 at 110,000 from 16–19 to 10–11 ms in the two undisturbed runs ([all runs](../docs/performance.md#standard-workload)). They cost 15% more CPU time per write at 55,000.
+A further run of the variants was lost to the host, which withheld 1,028 CPU-seconds. The kept changes together took the rate within the service level from 55,000 to 80,000 writes/s, and the worst window's p99 at 110,000 from 16–19 to 10–11 ms in the two undisturbed runs of 30 s: 10.0 / 10.9 / 134 against 18.9 / 16.1 / 16.3. They cost 15% more CPU time per write at 55,000.
 
 ## What remains in the tail
 
 In one instrumented run at 110,000 writes/s, 1.2% of the writes took over 8 ms. They coincided with a shard iteration above 3.5 ms (0.75 points), a young collection of about 10 ms (0.25), slow WAL commits (0.08) and a stall of the generator (0.07). In a scheduler trace the optimizing compiler caused 72% of the shards' waits above 1.5 ms: once it has a CPU, it keeps it until the next 4 ms tick. It is busiest in the first 20 s after the load changes, when new paths deoptimize hot methods. A young collection hardly depends on its survivors (15 ms for both 7 and 39 MB on a busy machine); about half of it scans cards of the partitions' long-lived objects.
+
+## Longer runs at 110,000 writes/s
+
+We expected the tail to be a warm-up effect that a longer run would lose. It is not: in [runs of 80 and 160 s](../docs/performance.md#fixed-rates), undisturbed windows stayed at 8.3 to 12.5 ms, and no run passed as a whole. c5a5f64, which alternated with the 80 s runs, was alike: worst windows of 12.5 / 12.0 / 38.4 ms. The one 30 s run that had passed was luck.
+
+| Guess | Test | Result |
+|---|---|---|
+| A wake-up on each CPU every 0.7 ms makes the scheduler end the compiler's slice before the tick | On in every other window, at 84,000 writes/s on a slower machine | Mean p99 15.3 ms with it and 13.4 without. Dropped |
+| No uncommon traps | One run, without a control | 16 to 18 ms. Dropped |
+| Status reports or another periodic task block the shards | Every task, tick and frame above 1 ms was logged | A status report takes 1.2 ms. Tasks with over 3 ms of CPU time fill 0.03% of the time |
+| The windows of 20 to 100 ms follow a deoptimization | Late ticks beside thread CPU times, deoptimizations and disk latency, per 0.5 s | They hit several nodes at once, while writes to the shared disk took 0.4 to 1.1 instead of 0.2 ms. Mostly the host was withholding CPU time; once RocksDB was compacting on several nodes |
+
+The profile is still flat. About 4% is in five avoidable cache misses (`getBufferedEntryBytes`, `isFinishing`, `isDecodableAtTarget`, `isMember`, `hasRecoveryState`), which we left, because runs differ by more than that.
