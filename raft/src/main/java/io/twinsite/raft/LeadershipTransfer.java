@@ -90,11 +90,11 @@ final class LeadershipTransfer {
     private void startTransferToBetterLeader() {
         if (!shard.isLeadershipEligible()) {
             startTransferToAny(this::isBetterLeader);
-        } else if (shard.returnPacer.canStartReturn()) {
+        } else if (shard.returnPacer.canStartReturn(shard.getNowMillis())) {
             // Leadership stays away from a node that flaps or has just booted.
             startTransferToAny(peer -> isBetterLeader(peer) && peer.hasSettled());
             if (isActive()) {
-                shard.returnPacer.recordStartedReturn();
+                shard.returnPacer.recordStartedReturn(shard.getNowMillis());
             }
         }
     }

@@ -100,7 +100,7 @@ final class RaftContext {
         long elapsedMillis = Math.min(tickMillis - lastTickMillis, settings.getHeartbeatIntervalMillis());
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
-        returnPacer.advanceTime(elapsedMillis);
+        returnPacer.startTick(nowMillis);
         readBackBytes.release(readBackRate.adjustBytesPerTick(elapsedMillis));
         followerReplayBytes.release(REPLAY_BYTES_PER_TICK);
         leaderReplayBytes.release(REPLAY_BYTES_PER_TICK);
@@ -131,7 +131,7 @@ final class RaftContext {
 
     /** A shard that is replaying its log or declining returns keeps its leaderships, but takes more only if no other replica can. */
     boolean acceptsLeadership() {
-        return isLeadershipEligible() && nowMillis >= replayEndMillis && !returnPacer.isDeclining();
+        return isLeadershipEligible() && nowMillis >= replayEndMillis && !returnPacer.isDeclining(nowMillis);
     }
 
     /** Notes that a group has more to replay, and tries again in the next tick. */

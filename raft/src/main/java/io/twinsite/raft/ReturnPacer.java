@@ -12,18 +12,15 @@ final class ReturnPacer {
     static final int MIN_LOADED_ENTRIES_PER_INTERVAL = 200;
     static final int DECLINE_MILLIS = 500;
 
-    private long nowMillis;
     private long intervalEndMillis;
     private int entryCount;
     private int tickCount;
     private boolean isLoaded;
     private boolean isSaturated;
     private long nextStartMillis;
-
     private long declineEndMillis;
 
-    void advanceTime(long elapsedMillis) {
-        nowMillis += elapsedMillis;
+    void startTick(long nowMillis) {
         tickCount++;
         if (nowMillis >= intervalEndMillis) {
             intervalEndMillis = nowMillis + INTERVAL_MILLIS;
@@ -38,24 +35,24 @@ final class ReturnPacer {
         entryCount++;
     }
 
-    boolean canStartReturn() {
+    boolean canStartReturn(long nowMillis) {
         return nowMillis >= nextStartMillis;
     }
 
-    void recordStartedReturn() {
+    void recordStartedReturn(long nowMillis) {
         if (isLoaded) {
             nextStartMillis = nowMillis + INTERVAL_MILLIS;
         }
     }
 
-    void recordReceivedReturn() {
+    void recordReceivedReturn(long nowMillis) {
         if (isSaturated) {
             declineEndMillis = nowMillis + DECLINE_MILLIS;
         }
     }
 
     /** Returns whether this shard recently received a leadership while its thread was saturated. */
-    boolean isDeclining() {
+    boolean isDeclining(long nowMillis) {
         return nowMillis < declineEndMillis;
     }
 }
