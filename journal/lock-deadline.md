@@ -55,7 +55,7 @@ runs, so the refusals do not show what a faster catch-up costs. We chose 1, the 
 unthrottled catch-up has [stalled writes before](returning-node.md).
 
 It may still have a cost. At 128,000 writes/s, the longest SDK write during a catch-up exceeded 3 s in two of three runs with
-this change and the others of that time, and in none without them ([runs](../docs/performance.md#failover)). The change was not
+this change and the others of that time, and in none without them ([later work](returning-node.md#at-70-of-the-warm-peak)). The change was not
 measured alone. We kept it, because without it a partition can stay at two current replicas for as long as the load lasts.
 
 ## A power loss: the writes were late

@@ -49,7 +49,7 @@ Left open: the minimum is per tick, so a shard whose ticks take 50 ms reads back
 
 With a longer warm-up the peak is near 200,000 writes/s, and at 70% of that the stalls were back: up to 15 s. Per-node counters and profiles showed three causes.
 
-1. **The benchmark.** Its SDK client stopped sending at the end of each 10 s period until every write had returned, and the pause fell within a second of that. Writes in flight to the paused node were then [lone blocked callers](client-protocol.md), which explains the occasional 3 s at the pause itself. The load is now continuous. A reviewer confirmed that no stall can go unreported.
+1. **The benchmark.** Its SDK client stopped sending at the end of each 10 s period until every write had returned, and the pause fell within a second of that. Writes in flight to the paused node were then [lone blocked callers](client-protocol.md), which explains the occasional 3 s at the pause itself. The load is now continuous. A reviewer found no stall that it would leave unreported.
 2. **The page cache.** The first group to catch up walked through all of the log's segments, so each leader loaded about 1 GB within seconds. That took 14% of its CPU time while the returning node sat idle, and it refused up to 80,000 requests/s. We guessed that the copy was slow, but `dd` read 1 GB in 0.1 s of CPU time into pages that had just been freed, and in 1.5 s into pages that the virtual machine had not touched lately.
 3. **A cold leader.** A restarted node took its 341 leaderships as fast as they could be transferred, with the leader's code not yet compiled.
 
