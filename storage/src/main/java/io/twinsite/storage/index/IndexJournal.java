@@ -21,6 +21,9 @@ final class IndexJournal {
     private static final int MIN_CHANGES_PER_CHECKPOINT = 256;
     private static final int INITIAL_CHUNK_BYTES = 16 * IndexEntry.BYTES;
 
+    /** A new buffer for each flush would survive young collections, and fill the old generation. */
+    private static final int MAX_REUSED_CHUNK_BYTES = 32 << 10;
+
     private final KeySpace checkpointSpace;
     private final KeySpace chunkSpace;
 
@@ -103,7 +106,9 @@ final class IndexJournal {
         openChunk.get(0, chunk);
         byte[] key = chunkSpace.createKey(openChunkNumber++);
         pendingWrites.add(batch -> batch.putValue(key, chunk));
-        openChunk = ByteBuffer.allocate(INITIAL_CHUNK_BYTES);
+        openChunk = openChunk.capacity() <= MAX_REUSED_CHUNK_BYTES
+                ? openChunk.clear()
+                : ByteBuffer.allocate(INITIAL_CHUNK_BYTES);
         long requiredChunkNumber = checkpointChunkNumbers[findOldestCheckpoint()];
         while (firstChunkNumber < requiredChunkNumber) {
             byte[] obsoleteKey = chunkSpace.createKey(firstChunkNumber++);

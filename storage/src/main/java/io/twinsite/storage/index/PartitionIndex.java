@@ -70,36 +70,39 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         }
     }
 
-    /** Returns the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */
-    public List<RecordMove> listLiveRecords(BitSet segmentIds, Runnable betweenSlices) {
-        var moves = new ArrayList<RecordMove>();
+    /** Adds the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */
+    public void collectLiveRecords(BitSet segmentIds, RecordMoves moves, Runnable betweenSlices) {
         for (int sliceIndex = 0; sliceIndex < IndexSlice.COUNT; sliceIndex++) {
             synchronized (this) {
                 slices[sliceIndex].forEachEntry(entry -> entry.forEachLocation(location -> {
                     if (segmentIds.get(Location.getSegmentId(location))) {
-                        moves.add(new RecordMove(entry.position(), location, Location.NONE));
+                        moves.addRecord(entry.position(), location);
                     }
                 }));
             }
             betweenSlices.run();
         }
-        return moves;
     }
 
-    /** Removes the moves of records that no entry refers to. */
-    public synchronized void retainLiveRecords(List<RecordMove> moves) {
-        prefetchEntries(moves);
-        moves.removeIf(move -> findMovedEntry(move) == null);
+    /** Adds to {@code moves} those {@code candidates} in [fromIndex, toIndex) that an entry refers to. */
+    public synchronized void selectLiveRecords(RecordMoves candidates, int fromIndex, int toIndex, RecordMoves moves) {
+        prefetchEntries(candidates, fromIndex, toIndex);
+        for (int index = fromIndex; index < toIndex; index++) {
+            if (findMovedEntry(candidates, index) != null) {
+                moves.addRecord(candidates.getPosition(index), candidates.getOldLocation(index));
+            }
+        }
     }
 
-    /** Refers to the durable copy of each record instead of the original, unless a write has replaced the original. */
-    public synchronized void relocateRecords(List<RecordMove> moves) {
-        prefetchEntries(moves);
-        for (RecordMove move : moves) {
-            IndexEntry entry = findMovedEntry(move);
+    /** Refers to the durable copy of each record in [fromIndex, toIndex), unless a write has replaced the original. */
+    public synchronized void relocateRecords(RecordMoves moves, int fromIndex, int toIndex) {
+        prefetchEntries(moves, fromIndex, toIndex);
+        for (int index = fromIndex; index < toIndex; index++) {
+            IndexEntry entry = findMovedEntry(moves, index);
             if (entry != null) {
                 applyEntry(entry.withLocations(
-                        move.mapLocation(entry.metadataLocation()), move.mapLocation(entry.contentLocation())));
+                        moves.mapLocation(index, entry.metadataLocation()),
+                        moves.mapLocation(index, entry.contentLocation())));
             }
         }
     }
@@ -148,14 +151,15 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return slices[IndexSlice.getSliceIndex(position)];
     }
 
-    private @Nullable IndexEntry findMovedEntry(RecordMove move) {
-        return getSlice(move.position()).findEntryByLocation(move.position(), move.oldLocation());
+    private @Nullable IndexEntry findMovedEntry(RecordMoves moves, int index) {
+        long position = moves.getPosition(index);
+        return getSlice(position).findEntryByLocation(position, moves.getOldLocation(index));
     }
 
     // No branch depends on these loads, so the processor overlaps their cache misses.
-    private void prefetchEntries(List<RecordMove> moves) {
-        for (RecordMove move : moves) {
-            cacheLoadSink += loadCacheLines(move.position());
+    private void prefetchEntries(RecordMoves moves, int fromIndex, int toIndex) {
+        for (int index = fromIndex; index < toIndex; index++) {
+            cacheLoadSink += loadCacheLines(moves.getPosition(index));
         }
     }
 

@@ -2,7 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.PartitionIndex;
-import io.twinsite.storage.index.RecordMove;
+import io.twinsite.storage.index.RecordMoves;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;
 import io.twinsite.storage.segment.RecordCodec;
@@ -10,10 +10,8 @@ import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
 /** Moves the live records of some segments into one new segment, while the shards keep reading and writing. */
 final class SegmentCompactor implements AutoCloseable {
@@ -49,7 +47,7 @@ final class SegmentCompactor implements AutoCloseable {
     void compactSegments(List<Segment> sources, double workFraction) {
         dutyCycle = new DutyCycle(workFraction);
         Segment output = segments.createSegment(outputBuffer);
-        List<List<RecordMove>> moves = createListPerPartition();
+        List<RecordMoves> moves = createMovesPerPartition();
         if (isIndexScanCheaper(sources)) {
             copyIndexedRecords(sources, output, moves);
         } else {
@@ -61,7 +59,10 @@ final class SegmentCompactor implements AutoCloseable {
             return;
         }
         output.seal();
-        forEachBatch(moves, (batch, partition) -> indexes.get(partition).relocateRecords(batch));
+        forEachBatch(
+                moves,
+                (partition, fromIndex, toIndex) ->
+                        indexes.get(partition).relocateRecords(moves.get(partition), fromIndex, toIndex));
     }
 
     boolean startsInPartitionOrder(Segment segment) {
@@ -94,66 +95,69 @@ final class SegmentCompactor implements AutoCloseable {
         return liveBytes < garbageBytes * INDEX_ENTRIES_PER_RECORD_READ;
     }
 
-    private void copyIndexedRecords(List<Segment> sources, Segment output, List<List<RecordMove>> moves) {
+    private void copyIndexedRecords(List<Segment> sources, Segment output, List<RecordMoves> moves) {
         var sourceIds = new BitSet();
         for (Segment source : sources) {
             source.loadPrefix(source.getFileBytes(), readBuffer);
             sourceIds.set(source.getId());
         }
         for (int partition = 0; partition < indexes.size(); partition++) {
-            copyRecords(
-                    indexes.get(partition).listLiveRecords(sourceIds, dutyCycle::pauseIfDue),
-                    output,
-                    moves.get(partition));
+            indexes.get(partition).collectLiveRecords(sourceIds, moves.get(partition), dutyCycle::pauseIfDue);
+            copyRecords(moves.get(partition), 0, output);
         }
     }
 
-    private void copyLiveRecords(Segment source, Segment output, List<List<RecordMove>> moves) {
-        forEachBatch(listRecords(source), (batch, partition) -> {
-            indexes.get(partition).retainLiveRecords(batch);
-            copyRecords(batch, output, moves.get(partition));
+    private void copyLiveRecords(Segment source, Segment output, List<RecordMoves> moves) {
+        List<RecordMoves> records = listRecords(source);
+        forEachBatch(records, (partition, fromIndex, toIndex) -> {
+            RecordMoves partitionMoves = moves.get(partition);
+            int copiedCount = partitionMoves.getCount();
+            indexes.get(partition).selectLiveRecords(records.get(partition), fromIndex, toIndex, partitionMoves);
+            copyRecords(partitionMoves, copiedCount, output);
         });
     }
 
-    private void copyRecords(List<RecordMove> liveRecords, Segment output, List<RecordMove> moves) {
-        for (RecordMove live : liveRecords) {
-            long location = live.oldLocation();
+    private void copyRecords(RecordMoves moves, int fromIndex, Segment output) {
+        for (int index = fromIndex; index < moves.getCount(); index++) {
+            long location = moves.getOldLocation(index);
             MemorySegment record = codec.readRawRecord(segments.getSegment(location), Location.getOffset(location))
                     .bytes();
-            moves.add(new RecordMove(live.position(), location, output.appendRecord(record)));
+            moves.setNewLocation(index, output.appendRecord(record));
             dutyCycle.pauseIfDue();
         }
     }
 
-    private List<List<RecordMove>> listRecords(Segment source) {
+    private List<RecordMoves> listRecords(Segment source) {
         source.loadPrefix(source.getFileBytes(), readBuffer);
-        List<List<RecordMove>> records = createListPerPartition();
+        List<RecordMoves> records = createMovesPerPartition();
         int offset = 0;
         while (offset <= source.getLastRecordOffset()) {
             RecordCodec.RawRecord record = codec.readRawRecord(source, offset);
             int recordBytes = (int) record.bytes().byteSize();
             long location = Location.encodeLocation(source.getId(), offset, recordBytes);
-            records.get(record.partition())
-                    .add(new RecordMove(ScanOrder.getPosition(record.key()), location, Location.NONE));
+            records.get(record.partition()).addRecord(ScanOrder.getPosition(record.key()), location);
             offset += recordBytes;
             dutyCycle.pauseIfDue();
         }
         return records;
     }
 
-    private List<List<RecordMove>> createListPerPartition() {
-        return indexes.stream().<List<RecordMove>>map(_ -> new ArrayList<>()).toList();
+    private List<RecordMoves> createMovesPerPartition() {
+        return indexes.stream().map(_ -> new RecordMoves()).toList();
     }
 
-    private void forEachBatch(List<List<RecordMove>> movesByPartition, ObjIntConsumer<List<RecordMove>> action) {
+    private void forEachBatch(List<RecordMoves> movesByPartition, BatchAction action) {
         for (int partition = 0; partition < movesByPartition.size(); partition++) {
-            List<RecordMove> moves = movesByPartition.get(partition);
-            for (int start = 0; start < moves.size(); start += MAX_MOVES_PER_BATCH) {
-                action.accept(
-                        new ArrayList<>(moves.subList(start, Math.min(moves.size(), start + MAX_MOVES_PER_BATCH))),
-                        partition);
+            int moveCount = movesByPartition.get(partition).getCount();
+            for (int start = 0; start < moveCount; start += MAX_MOVES_PER_BATCH) {
+                action.processBatch(partition, start, Math.min(moveCount, start + MAX_MOVES_PER_BATCH));
                 dutyCycle.pauseIfDue();
             }
         }
+    }
+
+    @FunctionalInterface
+    private interface BatchAction {
+        void processBatch(int partition, int fromIndex, int toIndex);
     }
 }

@@ -1,0 +1,48 @@
+package io.twinsite.storage.index;
+
+import io.twinsite.storage.segment.Location;
+import java.util.Arrays;
+
+/**
+ * Records of one partition that garbage collection moves if they are live. They are kept in one array, because a
+ * compaction holds them for seconds, and an object for each would lengthen every young collection.
+ */
+public final class RecordMoves {
+    // Each move is the scan position of its record's key, the record's location, and the location of its copy.
+    private static final int VALUES_PER_MOVE = 3;
+
+    private long[] values = {};
+    private int count;
+
+    /** Adds a record that has no copy yet. */
+    public void addRecord(long position, long oldLocation) {
+        int offset = count++ * VALUES_PER_MOVE;
+        if (offset == values.length) {
+            values = Arrays.copyOf(values, 2 * count * VALUES_PER_MOVE);
+        }
+        values[offset] = position;
+        values[offset + 1] = oldLocation;
+        values[offset + 2] = Location.NONE;
+    }
+
+    public int getCount() {
+        return count;
+    }
+
+    public long getPosition(int index) {
+        return values[index * VALUES_PER_MOVE];
+    }
+
+    public long getOldLocation(int index) {
+        return values[index * VALUES_PER_MOVE + 1];
+    }
+
+    public void setNewLocation(int index, long newLocation) {
+        values[index * VALUES_PER_MOVE + 2] = newLocation;
+    }
+
+    /** Returns the location of the copy if the move at {@code index} is that of {@code location}, or else the latter. */
+    long mapLocation(int index, long location) {
+        return location == getOldLocation(index) ? values[index * VALUES_PER_MOVE + 2] : location;
+    }
+}
