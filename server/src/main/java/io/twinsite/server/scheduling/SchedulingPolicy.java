@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * up without its output.
  *
  * <p>With {@code pinsShards}, each shard gets its own CPUs: otherwise two shards that wake each other end up sharing one
- * CPU, while a background thread has another to itself. The node then competes with no other process, so every thread but
- * the log's can give up weight, which lets each step of a commit preempt a busy shard.
+ * CPU, while a background thread has another to itself. That option assumes that no other process uses those CPUs, so
+ * every thread but the log's also gives up weight, which lets each step of a commit preempt a busy shard.
  *
  * <p>Threads are found by name, because the JVM and RocksDB start some of them.
  */
@@ -49,7 +49,7 @@ public final class SchedulingPolicy {
             new Priority(Pattern.compile("C[12] Compiler|ForkJoinPool"), 0, BACKGROUND_SLICE),
             new Priority(Pattern.compile(".*"), 0, Duration.ZERO));
 
-    /** A waking thread preempts only one with a longer slice, so a shard's is below the background threads'. */
+    /** A shard's slice is the shorter, so that a background thread's slice is not protected when the shard wakes. */
     private static final List<Priority> DEDICATED_CPU_PRIORITIES = List.of(
             new Priority(LOG_THREAD_NAME, 0, LOG_SLICE),
             new Priority(SPREAD_THREAD_NAME, 5, Duration.ofNanos(200_000)),
@@ -60,10 +60,12 @@ public final class SchedulingPolicy {
 
     private final int shardCount;
     private final boolean pinsShards;
+    private final List<Priority> priorities;
 
     public SchedulingPolicy(int shardCount, boolean pinsShards) {
         this.shardCount = shardCount;
         this.pinsShards = pinsShards;
+        this.priorities = pinsShards ? DEDICATED_CPU_PRIORITIES : SHARED_CPU_PRIORITIES;
     }
 
     /** Updates the threads that exist now, relative to the process's own settings. A failure costs only latency. */
@@ -110,12 +112,10 @@ public final class SchedulingPolicy {
     private void applyToThread(KernelThread thread, int processNice, BitSet processCpus) {
         try {
             String name = thread.readName();
-            Priority priority = (pinsShards ? DEDICATED_CPU_PRIORITIES : SHARED_CPU_PRIORITIES)
-                    .stream()
-                            .filter(candidate ->
-                                    candidate.threadName().matcher(name).lookingAt())
-                            .findFirst()
-                            .orElseThrow();
+            Priority priority = priorities.stream()
+                    .filter(candidate -> candidate.threadName().matcher(name).lookingAt())
+                    .findFirst()
+                    .orElseThrow();
             if (pinsShards) {
                 pinThread(thread, selectCpus(name, processCpus));
             }

@@ -25,6 +25,8 @@ final class SchedulingPolicyTest {
         "rocksdb:low, 10, 19",
         "engine-flush-1, 10, 19",
         "ForkJoinPool-1-worker-1, 0, 10",
+        "http-5-1, 0, 10",
+        "GC Thread#1, 0, 5",
         "engine-prefetch-1, 0, 5",
         "shard-0-3, 0, 5",
         "wal-0, 0, 0",
@@ -37,6 +39,16 @@ final class SchedulingPolicyTest {
                 .isEqualTo(Math.min(MAX_NICE, processNice + unpinnedIncrement));
         assertThat(callAfterApplyingTwice(policy, threadName, CALLING_THREAD::readNice))
                 .isEqualTo(Math.min(MAX_NICE, processNice + pinnedIncrement));
+    }
+
+    @Test
+    void findsThreadsOfProcess() throws Exception {
+        int nice = callInThread("engine-flush-1", () -> {
+            unpinnedPolicy.applyToAllThreads();
+            return CALLING_THREAD.readNice();
+        });
+
+        assertThat(nice).isEqualTo(Math.min(MAX_NICE, PROCESS.readNice() + 10));
     }
 
     @Test
@@ -75,7 +87,7 @@ final class SchedulingPolicyTest {
 
     private static <T> T callAfterApplyingTwice(SchedulingPolicy policy, String threadName, Callable<T> query)
             throws Exception {
-        var result = new FutureTask<>(() -> {
+        return callInThread(threadName, () -> {
             // The other threads of this JVM could not regain their priority.
             Path task = Path.of("/proc/thread-self").toRealPath();
             var threads =
@@ -84,6 +96,10 @@ final class SchedulingPolicyTest {
             policy.applyToThreads(threads);
             return query.call();
         });
+    }
+
+    private static <T> T callInThread(String threadName, Callable<T> function) throws Exception {
+        var result = new FutureTask<>(function);
         Thread.ofPlatform().name(threadName).start(result);
         return result.get();
     }

@@ -9,6 +9,8 @@ import java.util.Arrays;
  */
 public final class RecordMoves {
     // Each move is the scan position of its record's key, the record's location, and the location of its copy.
+    private static final int OLD_LOCATION_OFFSET = 1;
+    private static final int NEW_LOCATION_OFFSET = 2;
     private static final int VALUES_PER_MOVE = 3;
 
     private long[] values = {};
@@ -21,8 +23,8 @@ public final class RecordMoves {
             values = Arrays.copyOf(values, 2 * count * VALUES_PER_MOVE);
         }
         values[offset] = position;
-        values[offset + 1] = oldLocation;
-        values[offset + 2] = Location.NONE;
+        values[offset + OLD_LOCATION_OFFSET] = oldLocation;
+        values[offset + NEW_LOCATION_OFFSET] = Location.NONE;
     }
 
     public int getCount() {
@@ -34,15 +36,15 @@ public final class RecordMoves {
     }
 
     public long getOldLocation(int index) {
-        return values[index * VALUES_PER_MOVE + 1];
+        return values[index * VALUES_PER_MOVE + OLD_LOCATION_OFFSET];
     }
 
     public void setNewLocation(int index, long newLocation) {
-        values[index * VALUES_PER_MOVE + 2] = newLocation;
+        values[index * VALUES_PER_MOVE + NEW_LOCATION_OFFSET] = newLocation;
     }
 
-    /** Returns the location of the copy if the move at {@code index} is that of {@code location}, or else the latter. */
+    /** Returns the new location if the move at {@code index} starts at {@code location}, or else {@code location}. */
     long mapLocation(int index, long location) {
-        return location == getOldLocation(index) ? values[index * VALUES_PER_MOVE + 2] : location;
+        return location == getOldLocation(index) ? values[index * VALUES_PER_MOVE + NEW_LOCATION_OFFSET] : location;
     }
 }

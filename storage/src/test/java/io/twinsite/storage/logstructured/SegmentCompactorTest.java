@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,10 +40,10 @@ class SegmentCompactorTest {
             for (int number = 0; number < KEY_COUNT; number++) {
                 var key = Key.of("pallet-" + number);
                 if (number < replacedCount) {
-                    appendRecord(appender, queue, createDocument(key, 1, 100), true);
+                    appendRecord(appender, queue, 0, createDocument(key, 1, 100), true);
                 }
                 Document written = createDocument(key, 2, 100);
-                appendRecord(appender, queue, written, true);
+                appendRecord(appender, queue, 0, written, true);
                 expected.add(
                         number % 2 == 0
                                 ? written
@@ -50,11 +51,8 @@ class SegmentCompactorTest {
             }
             // These entries refer to two records each, in different segments.
             IntStream.range(0, KEY_COUNT / 2)
-                    .forEach(half -> appendRecord(appender, queue, expected.get(2 * half + 1), false));
-            queue.applyQueuedEntries();
-            var flush = new ArrayList<FrozenChanges>();
-            appender.freezeChanges(flush, () -> true);
-            flush.forEach(changes -> changes.batchWriter().accept(new MemoryKeyValueStore()));
+                    .forEach(half -> appendRecord(appender, queue, 0, expected.get(2 * half + 1), false));
+            flushRecords(appender, queue);
             Segment first = segments.listSegments().getFirst();
             List<Segment> sources = expectsIndexScan
                     ? segments.listSegments().stream().filter(Segment::isSealed).toList()
@@ -65,21 +63,63 @@ class SegmentCompactorTest {
 
             assertThat(sources).extracting(Segment::getLiveBytes).containsOnly(0L);
             sources.forEach(source -> segments.retireSegment(source, 0));
-            var reader = new DocumentReader(segments);
-            assertThat(index.listEntries(ScanOrder.START, Integer.MAX_VALUE))
-                    .map(entry -> reader.readDocument(reader.readKey(entry), entry, true))
-                    .containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(readDocuments(segments, index)).containsExactlyInAnyOrderElementsOf(expected);
         }
     }
 
+    @Test
+    void copiesEachRecordOnceFromSeveralSourcesInSeveralBatches(@TempDir Path directory) {
+        try (var segments = new SegmentTable(directory);
+                var firstIndex = new PartitionIndex(0, segments);
+                var secondIndex = new PartitionIndex(1, segments);
+                var compactor = new SegmentCompactor(segments, List.of(firstIndex, secondIndex));
+                var appender = new SegmentAppender(segments, 64 << 10)) {
+            var queue = new IndexUpdateQueue(List.of(firstIndex, secondIndex));
+            List<Document> expected = IntStream.range(0, KEY_COUNT)
+                    .mapToObj(number -> createDocument(Key.of("pallet-" + number), 1, 100))
+                    .toList();
+            for (Document document : expected) {
+                appendRecord(appender, queue, 0, document, true);
+                appendRecord(appender, queue, 1, document, true);
+            }
+            flushRecords(appender, queue);
+            List<Segment> sources = segments.listSegments().subList(0, 2);
+            int sourceBytes =
+                    sources.stream().mapToInt(Segment::getAppendOffset).sum();
+            assertThat(compactor.isIndexScanCheaper(sources)).isFalse();
+
+            compactor.compactSegments(sources, 1);
+
+            assertThat(sources).extracting(Segment::getLiveBytes).containsOnly(0L);
+            assertThat(segments.listSegments().getLast().getAppendOffset()).isEqualTo(sourceBytes);
+            sources.forEach(source -> segments.retireSegment(source, 0));
+            assertThat(readDocuments(segments, firstIndex)).containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(readDocuments(segments, secondIndex)).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    private static void flushRecords(SegmentAppender appender, IndexUpdateQueue queue) {
+        queue.applyQueuedEntries();
+        var flush = new ArrayList<FrozenChanges>();
+        appender.freezeChanges(flush, () -> true);
+        flush.forEach(changes -> changes.batchWriter().accept(new MemoryKeyValueStore()));
+    }
+
+    private static List<Document> readDocuments(SegmentTable segments, PartitionIndex index) {
+        var reader = new DocumentReader(segments);
+        return index.listEntries(ScanOrder.START, Integer.MAX_VALUE).stream()
+                .map(entry -> reader.readDocument(reader.readKey(entry), entry, true))
+                .toList();
+    }
+
     private static void appendRecord(
-            SegmentAppender appender, IndexUpdateQueue queue, Document document, boolean hasContent) {
+            SegmentAppender appender, IndexUpdateQueue queue, int partition, Document document, boolean hasContent) {
         var head = new RecordCodec()
-                .encodeHead(0, document.key(), document.metadata(), hasContent ? document.content() : null);
+                .encodeHead(partition, document.key(), document.metadata(), hasContent ? document.content() : null);
         long location =
                 appender.appendRecord(head, hasContent ? document.content().body() : new byte[0]);
         queue.enqueueEntry(
-                0,
+                partition,
                 new IndexEntry(
                         ScanOrder.getPosition(document.key()),
                         document.key().hashCode(),
