@@ -134,3 +134,34 @@ We expected the tail to be a warm-up effect that a longer run would lose. It is 
 | The windows of 20 to 100 ms follow a deoptimization | Late ticks beside thread CPU times, deoptimizations and disk latency, per 0.5 s | They hit several nodes at once, while writes to the shared disk took 0.4 to 1.1 instead of 0.2 ms. Mostly the host was withholding CPU time; once RocksDB was compacting on several nodes |
 
 The profile is still flat. About 4% is in five avoidable cache misses (`getBufferedEntryBytes`, `isFinishing`, `isDecodableAtTarget`, `isMember`, `hasRecoveryState`), which we left, because runs differ by more than that.
+
+Those five are doubtful. A later profile put 2% each on `isStored`, which a warm node does not call, and on a one-byte store, so the profiler's attribution within inlined code cannot be trusted at this size.
+
+## Background threads and young collections
+
+The host's speed changed by a factor of two within minutes, and variants that switched every 0.7 s only pushed background work into the other variants' turns. So one site ran a variant while the other ran the control, and they swapped every 8 s. Responses carried the server's timestamps. Figures are write latencies in ms, control to variant, over four such periods at 94,000 to 110,000 writes/s unless stated. Nice values are relative to the shards.
+
+| Variant | p50 | p99 | Decision |
+|---|--:|--:|---|
+| Engine, RocksDB and compiler threads in `SCHED_IDLE` | 3.2 to 2.9 | 13.8 to 9.0 | Dropped, see below |
+| The same at nice 19, and the feed's threads at 10 | 3.2 to 3.0 | 13.0 to 10.0 | Kept in part |
+| Only RocksDB in `SCHED_IDLE`; only the compiler; only the compactor; only the flush threads | | 11.7 to 10.0; 11.7 to 11.3; 10.1 to 10.4; 11.3 to 21.1 | Dropped |
+| The WAL thread at nice −10 | 3.4 to 3.0 | 12.1 to 11.6 | Kept, at −5 |
+| A 0.2 ms slice for the shards | 2.8 to 2.8 | 13.7 to 15.3 | No gain alone |
+| Long slices and `SCHED_BATCH` for background threads | 2.3 to 2.2 | 10.1 to 10.7 | Dropped |
+| WAL at −5, feed at 5, engine and RocksDB at 14, 0.2 ms slice | 2.1 to 2.0 | 5.8 to 4.9 | Kept with `pin_shards`, except for the compactor |
+| The same, six periods | 2.8 to 2.7 | 11.0 to 12.9; lower in five of the six | |
+| The kept priorities as shipped | 3.8 to 3.5 | 21.8 to 19.1; lower in one of the four | |
+| Responses before the turn, and replication and follower applies after it; two runs | 3.3 to 3.7; 4.0 to 3.6 | 12.7 to 14.8; 16.8 to 21.5 | Dropped. We expected 12% less |
+| The feed pauses every 48 partitions; it polls every 100 ms | 3.0 to 3.1; 4.5 to 4.0 | 10.1 to 10.7; 22.8 to 24.3 | Dropped |
+| 1 ms between WAL commits | 3.0 to 3.5 | 13.8 to 14.6 | Dropped |
+| Followers apply after 150 ms | 4.0 to 4.2 | 17.3 to 17.1 | Dropped |
+| Raft and the replicator tick every 20 ms | 4.5 to 4.3 | 24.9 to 21.2 | Left: it also halves the budgets that a tick refills |
+
+The kept priorities lower p50 by 0.1 to 0.3 ms. Their effect on p99 is at most about 1 ms, and whole runs do not resolve it.
+
+`SCHED_IDLE` gained most, but a thread cannot leave it without privileges. With the compiler in that class, attaching a profiler raised p99 to 240–870 ms for 30 s, probably because deoptimized code stayed slow. With the feed's threads in it, the importers did 18% less work, which only looks like a gain.
+
+In the best run, with the variant that also lowered the compactor, on nodes that had been under load for 25 minutes, all 13 windows at 110,000 writes/s had a p99 of 5.0 to 7.7 ms. 0.48% of the writes took over 10 ms, and nine in ten of those were within 0.1 s of a young collection. In a profile under overload, copying took 60% of a collection. The survivors included 100,000 objects for a compaction's moves, and the index journal's buffers, which each flush allocated again. The moves are now arrays, and the buffers are reused. Not measured apart and across runs, the two took the survivors from 7–39 to 8–20 MB, and promotion from about 5 to 4 MB per collection. We expected shorter pauses too, but 9.1 / 10.1 ms before and 10.7 / 9.6 / 7.9 ms after are alike.
+
+Runs of 180 s had windows of 18 to 60 ms with a normal median, on both commits, while the host withheld under 20 CPU-seconds. We guessed at the writeback of the generator's history, which shares the disk, but these machines delay writeback for 10 minutes. The cause is unknown.
