@@ -144,21 +144,30 @@ The host's speed changed by a factor of two within minutes, and variants that sw
 | Variant | p50 | p99 | Decision |
 |---|--:|--:|---|
 | Engine, RocksDB and compiler threads in `SCHED_IDLE` | 3.2 to 2.9 | 13.8 to 9.0 | Dropped, see below |
-| The same at nice 19, and the feed's threads at 10 | 3.2 to 3.0 | 13.0 to 10.0 | Kept in part |
+| The same at nice 19, and the feed's threads at 10 | 3.2 to 3.0 | 13.0 to 10.0 | Dropped |
 | Only RocksDB in `SCHED_IDLE`; only the compiler; only the compactor; only the flush threads | | 11.7 to 10.0; 11.7 to 11.3; 10.1 to 10.4; 11.3 to 21.1 | Dropped |
-| The WAL thread at nice −10 | 3.4 to 3.0 | 12.1 to 11.6 | Kept, at −5 |
+| The WAL thread at nice −10 | 3.4 to 3.0 | 12.1 to 11.6 | Dropped |
 | A 0.2 ms slice for the shards | 2.8 to 2.8 | 13.7 to 15.3 | No gain alone |
 | Long slices and `SCHED_BATCH` for background threads | 2.3 to 2.2 | 10.1 to 10.7 | Dropped |
-| WAL at −5, feed at 5, engine and RocksDB at 14, 0.2 ms slice | 2.1 to 2.0 | 5.8 to 4.9 | Kept with `pin_shards`, except for the compactor |
+| WAL at −5, feed at 5, engine and RocksDB at 14, 0.2 ms slice | 2.1 to 2.0 | 5.8 to 4.9 | Built as 56cf2b7, except for the compactor, then reverted |
 | The same, six periods | 2.8 to 2.7 | 11.0 to 12.9; lower in five of the six | |
-| The kept priorities as shipped | 3.8 to 3.5 | 21.8 to 19.1; lower in one of the four | |
+| The priorities of 56cf2b7 | 3.8 to 3.5 | 21.8 to 19.1; lower in one of the four | |
 | Responses before the turn, and replication and follower applies after it; two runs | 3.3 to 3.7; 4.0 to 3.6 | 12.7 to 14.8; 16.8 to 21.5 | Dropped. We expected 12% less |
 | The feed pauses every 48 partitions; it polls every 100 ms | 3.0 to 3.1; 4.5 to 4.0 | 10.1 to 10.7; 22.8 to 24.3 | Dropped |
 | 1 ms between WAL commits | 3.0 to 3.5 | 13.8 to 14.6 | Dropped |
 | Followers apply after 150 ms | 4.0 to 4.2 | 17.3 to 17.1 | Dropped |
 | Raft and the replicator tick every 20 ms | 4.5 to 4.3 | 24.9 to 21.2 | Left: it also halves the budgets that a tick refills |
 
-The kept priorities lower p50 by 0.1 to 0.3 ms. Their effect on p99 is at most about 1 ms, and whole runs do not resolve it.
+Those priorities lower p50 by 0.1 to 0.3 ms, and p99 by at most about 1 ms. Whole runs, alternating with 9544e9d, showed no gain: each commit met the service level in one of nine runs at 110,000 writes/s. The worst windows were:
+
+| Runs | 9544e9d | With the priorities |
+|---|--:|--:|
+| 80 s after a saturation run, ms | 9.5 / 20.6 / 66 | 21.0 / 13.9 / 8.3 |
+| The same on another host, ms | 19.6 / 63 / 3,015 | 30.8 / 35.1 / 270 |
+| 60 s after a 120 s warm-up, ms | 194 / 358 / 60 | 334 / 81 / 35 |
+| Longest SDK write in a failover, s | 2.0 / 1.2 / 1.5 | 0.8 / 0.7 / 4.2 |
+
+The 4.2 s stall came during a catch-up, and exceeds the limit of 3 s. The host withheld 74 CPU-seconds from that run, and we did not find the cause, but a reviewer had predicted that starved flush threads would stall commits. An unproven gain does not justify that risk, so the priorities are in `experiments/dedicated-cpu-priorities`.
 
 `SCHED_IDLE` gained most, but a thread cannot leave it without privileges. With the compiler in that class, attaching a profiler raised p99 to 240–870 ms for 30 s, probably because deoptimized code stayed slow. With the feed's threads in it, the importers did 18% less work, which only looks like a gain.
 

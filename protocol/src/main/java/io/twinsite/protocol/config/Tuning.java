@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param walSize size of the write-ahead log above which the engine flushes so that segments can be recycled
  * @param walSegmentSize size of one preallocated write-ahead log file
  * @param deadNodeReplacementDelay time after which an unreachable node's replicas move to spare nodes
- * @param pinShards whether each shard thread is restricted to its own CPUs, and every thread but the log's has a lower
- *     priority. It lowers latency on CPUs that run nothing but the node; turn it on there. It is off because another
- *     process on those CPUs then costs throughput; see journal/scaling.md and journal/hot-path.md
+ * @param pinShards whether each shard thread is restricted to its own CPUs. It lowers tail latency on CPUs that run
+ *     nothing but the node; turn it on there. It is off because a pinned shard cannot leave a CPU that another process
+ *     uses, which costs throughput; see journal/scaling.md
  */
 public record Tuning(
         Duration electionTimeout,

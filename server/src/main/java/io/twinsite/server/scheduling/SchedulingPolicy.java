@@ -17,8 +17,7 @@ import org.slf4j.LoggerFactory;
  * up without its output.
  *
  * <p>With {@code pinsShards}, each shard gets its own CPUs: otherwise two shards that wake each other end up sharing one
- * CPU, while a background thread has another to itself. That option assumes that no other process uses those CPUs, so
- * every thread but the log's also gives up weight, which lets each step of a commit preempt a busy shard.
+ * CPU, while a background thread has another to itself.
  *
  * <p>Threads are found by name, because the JVM and RocksDB start some of them.
  */
@@ -28,10 +27,6 @@ public final class SchedulingPolicy {
     /** The collector's threads run while the shards are stopped, and are spread in the same way. */
     private static final Pattern SPREAD_THREAD_NAME = Pattern.compile("(?:shard-|GC Thread#)(\\d+)");
 
-    private static final Pattern LOG_THREAD_NAME = Pattern.compile("wal-\\d");
-    private static final Pattern FLUSH_THREAD_NAME = Pattern.compile("engine-flush|rocksdb:");
-
-    private static final Duration LOG_SLICE = Duration.ofNanos(100_000);
     private static final Duration BACKGROUND_SLICE = Duration.ofNanos(300_000);
 
     /** By then the write path is compiled, and a recompilation would take half a CPU from a shard. */
@@ -42,50 +37,30 @@ public final class SchedulingPolicy {
     private record Priority(Pattern threadName, int niceIncrement, Duration slice) {}
 
     /** The first match applies. The last resets an inherited slice; lowering an inherited nice value needs privileges. */
-    private static final List<Priority> SHARED_CPU_PRIORITIES = List.of(
-            new Priority(LOG_THREAD_NAME, 0, LOG_SLICE),
+    private static final List<Priority> PRIORITIES = List.of(
+            new Priority(Pattern.compile("wal-\\d"), 0, Duration.ofNanos(100_000)),
             new Priority(SPREAD_THREAD_NAME, 0, Duration.ofMillis(1)),
-            new Priority(FLUSH_THREAD_NAME, 10, BACKGROUND_SLICE),
+            new Priority(Pattern.compile("engine-flush|rocksdb:"), 10, BACKGROUND_SLICE),
             new Priority(Pattern.compile("C[12] Compiler|ForkJoinPool"), 0, BACKGROUND_SLICE),
             new Priority(Pattern.compile(".*"), 0, Duration.ZERO));
 
-    /** A shard's slice is the shorter, so that a background thread's slice is not protected when the shard wakes. */
-    private static final List<Priority> DEDICATED_CPU_PRIORITIES = List.of(
-            new Priority(LOG_THREAD_NAME, 0, LOG_SLICE),
-            new Priority(SPREAD_THREAD_NAME, 5, Duration.ofNanos(200_000)),
-            new Priority(FLUSH_THREAD_NAME, 19, BACKGROUND_SLICE),
-            new Priority(Pattern.compile("ForkJoinPool|http-"), 10, BACKGROUND_SLICE),
-            new Priority(Pattern.compile("C[12] Compiler"), 5, BACKGROUND_SLICE),
-            new Priority(Pattern.compile(".*"), 5, Duration.ZERO));
-
     private final int shardCount;
     private final boolean pinsShards;
-    private final List<Priority> priorities;
 
     public SchedulingPolicy(int shardCount, boolean pinsShards) {
         this.shardCount = shardCount;
         this.pinsShards = pinsShards;
-        this.priorities = pinsShards ? DEDICATED_CPU_PRIORITIES : SHARED_CPU_PRIORITIES;
     }
 
     /** Updates the threads that exist now, relative to the process's own settings. A failure costs only latency. */
     public void applyToAllThreads() {
         try {
-            applyToThreads(KernelThread.listThreads());
+            var process = new KernelThread(ProcessHandle.current().pid());
+            int processNice = process.readNice();
+            BitSet processCpus = process.readAffinity();
+            KernelThread.listThreads().forEach(thread -> applyToThread(thread, processNice, processCpus));
         } catch (IOException e) {
             LOG.debug("cannot read the process's scheduling settings", e);
-        }
-    }
-
-    void applyToThreads(List<KernelThread> threads) throws IOException {
-        var process = new KernelThread(ProcessHandle.current().pid());
-        int processNice = process.readNice();
-        BitSet processCpus = process.readAffinity();
-        for (KernelThread thread : threads) {
-            // The first thread holds the process's own settings, and only waits for the JVM to exit.
-            if (!thread.equals(process)) {
-                applyToThread(thread, processNice, processCpus);
-            }
         }
     }
 
@@ -112,7 +87,7 @@ public final class SchedulingPolicy {
     private void applyToThread(KernelThread thread, int processNice, BitSet processCpus) {
         try {
             String name = thread.readName();
-            Priority priority = priorities.stream()
+            Priority priority = PRIORITIES.stream()
                     .filter(candidate -> candidate.threadName().matcher(name).lookingAt())
                     .findFirst()
                     .orElseThrow();
@@ -121,7 +96,7 @@ public final class SchedulingPolicy {
             }
             boolean isWarmCompiler =
                     name.startsWith("C2 Compiler") && thread.readCpuTime().compareTo(COMPILER_WARM_UP_CPU_TIME) >= 0;
-            int niceIncrement = priority.niceIncrement() + (isWarmCompiler ? WARM_COMPILER_NICE_INCREMENT : 0);
+            int niceIncrement = isWarmCompiler ? WARM_COMPILER_NICE_INCREMENT : priority.niceIncrement();
             thread.setPriority(processNice + niceIncrement, priority.slice());
         } catch (IOException e) {
             LOG.debug("cannot schedule a thread, which may have ended: thread_id={}", thread.id(), e);

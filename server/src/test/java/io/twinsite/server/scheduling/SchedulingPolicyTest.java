@@ -2,9 +2,7 @@ package io.twinsite.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -14,50 +12,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class SchedulingPolicyTest {
     private static final int MAX_NICE = 19;
     private static final KernelThread CALLING_THREAD = new KernelThread(0);
-    private static final KernelThread PROCESS =
-            new KernelThread(ProcessHandle.current().pid());
 
     private final SchedulingPolicy policy = new SchedulingPolicy(2, /* pinsShards= */ true);
-    private final SchedulingPolicy unpinnedPolicy = new SchedulingPolicy(2, /* pinsShards= */ false);
 
     @ParameterizedTest
     @CsvSource({
-        "rocksdb:low, 10, 19",
-        "engine-flush-1, 10, 19",
-        "ForkJoinPool-1-worker-1, 0, 10",
-        "http-5-1, 0, 10",
-        "GC Thread#1, 0, 5",
-        "engine-prefetch-1, 0, 5",
-        "shard-0-3, 0, 5",
-        "wal-0, 0, 0",
-        "C2 CompilerThread9, 0, 5"
+        "rocksdb:low, 10",
+        "engine-flush-1, 10",
+        "engine-prefetch-1, 0",
+        "shard-0-3, 0",
+        "wal-0, 0",
+        "C2 CompilerThread0, 0"
     })
-    void lowersPriorityByThreadName(String threadName, int unpinnedIncrement, int pinnedIncrement) throws Exception {
-        int processNice = PROCESS.readNice();
-
-        assertThat(callAfterApplyingTwice(unpinnedPolicy, threadName, CALLING_THREAD::readNice))
-                .isEqualTo(Math.min(MAX_NICE, processNice + unpinnedIncrement));
+    void lowersOnlyBackgroundThreads(String threadName, int niceIncrement) throws Exception {
         assertThat(callAfterApplyingTwice(policy, threadName, CALLING_THREAD::readNice))
-                .isEqualTo(Math.min(MAX_NICE, processNice + pinnedIncrement));
-    }
-
-    @Test
-    void findsThreadsOfProcess() throws Exception {
-        int nice = callInThread("engine-flush-1", () -> {
-            unpinnedPolicy.applyToAllThreads();
-            return CALLING_THREAD.readNice();
-        });
-
-        assertThat(nice).isEqualTo(Math.min(MAX_NICE, PROCESS.readNice() + 10));
-    }
-
-    @Test
-    void keepsPriorityOfProcess() throws Exception {
-        int processNice = PROCESS.readNice();
-
-        policy.applyToThreads(List.of(PROCESS));
-
-        assertThat(PROCESS.readNice()).isEqualTo(processNice);
+                .isEqualTo(Math.min(MAX_NICE, CALLING_THREAD.readNice() + niceIncrement));
     }
 
     @ParameterizedTest
@@ -80,6 +49,7 @@ final class SchedulingPolicyTest {
 
     @Test
     void keepsAffinityWithoutPinning() throws Exception {
+        var unpinnedPolicy = new SchedulingPolicy(2, /* pinsShards= */ false);
 
         assertThat(callAfterApplyingTwice(unpinnedPolicy, "shard-1-4", CALLING_THREAD::readAffinity))
                 .isEqualTo(CALLING_THREAD.readAffinity());
@@ -87,19 +57,11 @@ final class SchedulingPolicyTest {
 
     private static <T> T callAfterApplyingTwice(SchedulingPolicy policy, String threadName, Callable<T> query)
             throws Exception {
-        return callInThread(threadName, () -> {
-            // The other threads of this JVM could not regain their priority.
-            Path task = Path.of("/proc/thread-self").toRealPath();
-            var threads =
-                    List.of(new KernelThread(Long.parseLong(task.getFileName().toString())));
-            policy.applyToThreads(threads);
-            policy.applyToThreads(threads);
+        var result = new FutureTask<>(() -> {
+            policy.applyToAllThreads();
+            policy.applyToAllThreads();
             return query.call();
         });
-    }
-
-    private static <T> T callInThread(String threadName, Callable<T> function) throws Exception {
-        var result = new FutureTask<>(function);
         Thread.ofPlatform().name(threadName).start(result);
         return result.get();
     }
