@@ -1,0 +1,88 @@
+package io.twinsite.storage.segment;
+
+import io.twinsite.files.Directories;
+import io.twinsite.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Keeps segment files in a directory of the file system. */
+public final class SegmentDirectory implements SegmentDisk {
+    private final Path directory;
+
+    /** Creates {@code directory} if it is absent. */
+    public SegmentDirectory(Path directory) {
+        this.directory = directory.toAbsolutePath();
+        try {
+            Directories.createDirectories(this.directory);
+        } catch (IOException exception) {
+            throw new StorageException("cannot open segments: directory=" + directory, exception);
+        }
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (var paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public SegmentFile openSegmentFile(String name) throws IOException {
+        return new OpenFile(
+                FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    }
+
+    @Override
+    public SegmentMapping mapFile(String name) throws IOException {
+        return FileMapping.mapFile(directory.resolve(name));
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.delete(directory.resolve(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        Directories.syncDirectory(directory);
+    }
+
+    @Override
+    public String describeFile(String name) {
+        return directory.resolve(name).toString();
+    }
+
+    private record OpenFile(FileChannel channel) implements SegmentFile {
+        @Override
+        public long getSizeBytes() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void writeBytes(long position, ByteBuffer buffer) throws IOException {
+            for (long nextPosition = position; buffer.hasRemaining(); ) {
+                nextPosition += channel.write(buffer, nextPosition);
+            }
+        }
+
+        @Override
+        public void syncData() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void truncateTo(long sizeBytes) throws IOException {
+            channel.truncate(sizeBytes);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}
