@@ -73,6 +73,7 @@ public final class Shard implements AutoCloseable {
                 settings.store(),
                 environment.engine().getShard(shardIndex),
                 environment.dictionaries(),
+                environment.clusterVersion(),
                 replicator::onMutationsCommitted);
         raft = new MultiRaft(
                 settings.self().number(),

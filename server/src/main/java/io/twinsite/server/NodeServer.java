@@ -23,6 +23,7 @@ import io.twinsite.server.scheduling.SchedulingPolicy;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.server.shard.ShardRunner;
+import io.twinsite.server.upgrade.VersionNegotiator;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.compression.DictionaryRegistry;
@@ -64,7 +65,6 @@ final class NodeServer {
     NodeServer(NodeConfig config) {
         this.config = config;
         var credentials = Credentials.read(config.credentialsFile());
-        var identity = PeerIdentity.fromConfig(config, credentials);
         var members = new ClusterMembers(config.members());
         shardSettings = ShardSettingsFactory.createSettings(config);
         peerPort = bindPort("peer_port", config.getSelf().peerPort());
@@ -73,6 +73,7 @@ final class NodeServer {
         // The ports are bound, so the previous process has stopped.
         clock = new SystemClock(config.getSelf().host());
         storage = NodeStorage.open(config);
+        var identity = PeerIdentity.fromConfig(config, credentials, storage.getClusterVersion());
         leaders = new LeaderDirectory(identity.self().site(), config.partitionCount());
         while (runners.size() < config.shardCount()) {
             int index = runners.size();
@@ -105,6 +106,7 @@ final class NodeServer {
         kvPort.acceptConnections(shardLoops, new KvChannelInitializer(services, shardLoops));
         httpPort.acceptConnections(
                 List.of(Sockets.createEventLoop("http")), HttpApi.createChannelInitializer(services, membership));
+        new VersionNegotiator(services).startNegotiation();
         var lanes = new ArrayList<PeerLane>();
         lanes.add(services.rpc().getLane());
         runners.forEach(runner -> lanes.add(runner.getLane()));
@@ -146,7 +148,8 @@ final class NodeServer {
                         storage.getEngine(),
                         dictionaries,
                         transport,
-                        leaders));
+                        leaders,
+                        storage.getClusterVersion()));
     }
 
     private void publishMembers() {

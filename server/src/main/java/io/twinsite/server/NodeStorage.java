@@ -1,5 +1,6 @@
 package io.twinsite.server;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.storage.CorruptionException;
@@ -53,6 +54,14 @@ public final class NodeStorage {
                     directory.quarantineData());
             return new NodeStorage(directory, config);
         }
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return directory.getClusterVersion();
+    }
+
+    public void activateClusterVersion(int version) {
+        directory.activateClusterVersion(version);
     }
 
     public long getFreeDiskBytes() {

@@ -1,5 +1,6 @@
 package io.twinsite.node.replication;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -232,6 +233,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
                 pair.storeSettings,
                 engine.getShard(0),
                 new DictionaryRegistry(COMPRESSION, Runnable::run),
+                ClusterVersion.createLatest(),
                 _ -> recordCommittedWrites());
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();

@@ -1,5 +1,6 @@
 package io.twinsite.simulation.cluster;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.node.Shard;
 import io.twinsite.node.ShardEnvironment;
@@ -124,7 +125,14 @@ public final class NodeProcess {
         ShardTransport transport = (target, kind, buffer, length) ->
                 cluster.sendFrame(node, target, shardIndex, kind, Arrays.copyOf(buffer, length));
         var environment = new ShardEnvironment(
-                clock, scheduler.getRandom().split(), wal, node.getDisks().engine(), dictionaries, transport, leaders);
+                clock,
+                scheduler.getRandom().split(),
+                wal,
+                node.getDisks().engine(),
+                dictionaries,
+                transport,
+                leaders,
+                ClusterVersion.createLatest());
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId()), environment);
         shard.openReplicas(cluster.getInitialMemberships());
         shard.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());

@@ -1,6 +1,7 @@
 package io.twinsite.store.shard;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
@@ -23,6 +24,7 @@ public final class ShardContext {
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final DictionaryRegistry dictionaries;
+    private final ClusterVersion clusterVersion;
     private final BodyCompressor compressor;
     private final IntConsumer mutationListener;
     private final TimerQueue timers;
@@ -42,6 +44,7 @@ public final class ShardContext {
             StoreSettings settings,
             ShardStorage storage,
             DictionaryRegistry dictionaries,
+            ClusterVersion clusterVersion,
             IntConsumer mutationListener) {
         this.site = site;
         this.clock = clock;
@@ -50,6 +53,7 @@ public final class ShardContext {
         this.settings = settings;
         this.storage = storage;
         this.dictionaries = dictionaries;
+        this.clusterVersion = clusterVersion;
         this.compressor = dictionaries.createCompressor();
         this.mutationListener = mutationListener;
         this.backgroundQueue = new BackgroundQueue(clock::getMonotonicNanos);
@@ -128,6 +132,10 @@ public final class ShardContext {
 
     public DictionaryRegistry getDictionaries() {
         return dictionaries;
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
     }
 
     public BodyCompressor getCompressor() {

@@ -110,7 +110,8 @@ public final class AppliedState {
     // Release 0.1.0 ignores that suffix and drops it, so a header that has one accounts for every removal.
     private byte[] encodeHeader() {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(new PartitionHeader(), header, List.of(), writer);
+        EntryCodec.writeEntry(
+                context.getClusterVersion().getActiveVersion(), new PartitionHeader(), header, List.of(), writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
         return writer.toByteArray();
     }

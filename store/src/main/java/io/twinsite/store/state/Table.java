@@ -1,6 +1,6 @@
 package io.twinsite.store.state;
 
-/** A partition's record tables, with their stable IDs in the disk format. */
+/** A partition's record tables, with their stable IDs in the disk format. Earlier releases used IDs 7 and 9. */
 public enum Table {
     /** Conflict ID to conflict record. */
     CONFLICTS(0),
@@ -17,9 +17,7 @@ public enum Table {
     /** Dictionary ID to compression dictionary, and one record that lists the IDs. */
     DICTIONARIES(6),
     /** Inbound sequence to the elided write whose body the other site must keep. */
-    MISSING_BODIES(8),
-    /** Never read. {@link EntryCodec} encodes the change sequence of a removed tombstone as a record of this table. */
-    REMOVED_SEQUENCE(9);
+    MISSING_BODIES(8);
 
     private final int id;
 

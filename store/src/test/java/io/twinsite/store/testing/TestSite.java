@@ -2,6 +2,7 @@ package io.twinsite.store.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -58,6 +59,7 @@ public final class TestSite {
                     settings,
                     engine.getShard(0),
                     new DictionaryRegistry(COMPRESSION, Runnable::run),
+                    ClusterVersion.createLatest(),
                     unused -> {});
             partition = new Partition(0, context, log);
             appliedIndex = partition.getAppliedIndex();
