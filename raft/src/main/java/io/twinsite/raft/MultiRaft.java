@@ -162,6 +162,14 @@ public final class MultiRaft {
         return leader != null && leader.isAcquired() && leader.transfer.startTransfer(targetId);
     }
 
+    /** See {@link ReplicatedLog#reportDamage}. Does nothing if the group is not open. */
+    public void reportDamage(int groupId, String cause) {
+        RaftGroup group = findGroup(groupId);
+        if (group != null) {
+            group.reportDamage(cause);
+        }
+    }
+
     /** While false, this shard hands over its leaderships and leads only groups that no other replica can lead. */
     public void setLeadershipEligible(boolean isEligible) {
         shard.setEligibleByHost(isEligible);

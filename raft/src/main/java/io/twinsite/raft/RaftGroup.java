@@ -35,7 +35,9 @@ final class RaftGroup implements ReplicatedLog {
 
     @Override
     public long propose(byte[] payload) {
-        return requireAcquiredLeader().appendEntry(LogEntry.COMMAND, payload);
+        Leader acquiredLeader = requireAcquiredLeader();
+        // The operation that met the damage may have left half of its effects in the payload.
+        return replica.isDamaged() ? 0 : acquiredLeader.appendEntry(LogEntry.COMMAND, payload);
     }
 
     @Override
@@ -57,6 +59,16 @@ final class RaftGroup implements ReplicatedLog {
     @Override
     public long getRecoveredIndex() {
         return replica.log.getRecoveredIndex();
+    }
+
+    @Override
+    public void reportDamage(String cause) {
+        replica.markStateUnreadable(cause);
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return replica.isDamaged();
     }
 
     @Nullable
@@ -165,8 +177,11 @@ final class RaftGroup implements ReplicatedLog {
         if (leader != null) {
             return leader.tick();
         }
+        if (replica.isDamaged() && !replica.hasData() && !follower.snapshots.isActive()) {
+            replica.discardData();
+        }
         boolean hasLeader = follower.getLeaderId() != 0;
-        boolean needsReports = hasLeader ? recovery.isRecovering() : !isRemoved();
+        boolean needsReports = hasLeader ? recovery.isRecovering() || replica.isMembershipUncertain() : !isRemoved();
         if (needsReports) {
             recovery.requestReports();
         }
@@ -177,6 +192,9 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     void flush() {
+        if (leader != null && replica.isDamaged() && leader.isAcquired()) {
+            forgetLeader(0);
+        }
         if (leader != null) {
             leader.flush();
             int successorId = leader.getReadySuccessorId();
@@ -189,6 +207,12 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     void compactLog(long durableIndex, boolean isForced) {
+        if (replica.isMembershipUncertain()) {
+            return;
+        }
+        if (replica.isDamaged() && isForced && leader == null) {
+            replica.log.compactThrough(replica.getCommitIndex());
+        }
         long index = Math.min(durableIndex, Math.min(replica.getAppliedIndex(), replica.getCommitIndex()));
         replica.log.compactThrough(leader == null || isForced ? index : Math.min(index, leader.getCompactionLimit()));
     }
@@ -200,6 +224,9 @@ final class RaftGroup implements ReplicatedLog {
         }
         forgetLeader(0);
         follower.snapshots.abortImport();
+        if (replica.isDamaged()) {
+            replica.abandonRepair();
+        }
         Bootstrap.startEpoch(replica, membership);
         completeBootstrap();
     }
@@ -357,6 +384,7 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     private void becomeLeader() {
+        follower.snapshots.abortImport();
         leader = new Leader(replica, recovery);
     }
 

@@ -89,7 +89,8 @@ final class Recovery {
                 new Report(
                         replica.log.getLastPosition(),
                         memberships,
-                        replica.getDiskState(),
+                        // The others must not wait for a log that this replica cannot supply.
+                        replica.lacksEntry() ? DiskState.UNINITIALIZED : replica.getDiskState(),
                         isRecovering,
                         isAuthoritative.getAsBoolean()));
     }

@@ -32,4 +32,17 @@ public interface ReplicatedLog {
     default long getRecoveredIndex() {
         return 0;
     }
+
+    /**
+     * Reports that the state machine cannot read its state. From then on proposals are dropped and no entry is applied.
+     * A leadership ends with this turn, and a snapshot replaces the state. Valid at any time.
+     */
+    default void reportDamage(String cause) {
+        throw new UnsupportedOperationException("this log cannot repair its state machine: cause=" + cause);
+    }
+
+    /** Returns whether this replica waits for a snapshot that replaces its state. */
+    default boolean isDamaged() {
+        return false;
+    }
 }

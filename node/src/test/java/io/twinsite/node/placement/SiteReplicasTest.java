@@ -35,6 +35,21 @@ class SiteReplicasTest {
 
     private static GroupStatus createStatus(Role role, boolean isRecovering, List<FollowerStatus> followers) {
         return new GroupStatus(
-                0, role, 1, 1, 1, MEMBERSHIP, 1, 1, 1, 1, 1, isRecovering, BlockedCause.NONE, List.of(), followers);
+                0,
+                role,
+                1,
+                1,
+                1,
+                MEMBERSHIP,
+                1,
+                1,
+                1,
+                1,
+                1,
+                isRecovering,
+                BlockedCause.NONE,
+                List.of(),
+                followers,
+                null);
     }
 }
