@@ -16,4 +16,18 @@ public interface RaftHost {
 
     /** Reports a newly committed membership, which need not contain the local node. */
     default void onMembershipChanged(int groupId, Membership membership) {}
+
+    /**
+     * Returns whether this follower has room for more entries. If not, it ignores them, and the leader repeats them.
+     *
+     * @param isCatchUp whether the entries were committed without this replica
+     */
+    default boolean canStoreEntries(int groupId, boolean isCatchUp) {
+        return true;
+    }
+
+    /** Returns whether a snapshot import may begin or continue now. If not, the leader repeats its message. */
+    default boolean canImportSnapshot(int groupId) {
+        return true;
+    }
 }
