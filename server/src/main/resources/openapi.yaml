@@ -658,6 +658,10 @@ components:
         key: { type: string }
         lost_at: { type: string }
         detected_at: { type: string }
+        reason:
+          type: string
+          enum: [other_site, lock_holder, recovery]
+          description: With `recovery`, a merge dropped the write, which may have been applied earlier.
         loser: { $ref: "#/components/schemas/Loser" }
         winner: { $ref: "#/components/schemas/Winner" }
     Loser:

@@ -16,6 +16,7 @@ public final class DocumentMerger {
     private final MergeState merge;
     private final DocumentWriter documents;
     private final VersionWriter versionWriter;
+    private final DisplacedVersions displacedVersions;
 
     /** Stores the version and content of an inbound entry. */
     @FunctionalInterface
@@ -28,6 +29,7 @@ public final class DocumentMerger {
         this.merge = merge;
         this.documents = documents;
         this.versionWriter = versionWriter;
+        this.displacedVersions = new DisplacedVersions(state, merge);
     }
 
     /** Keeps the higher version and the entry-wise maximum of the vectors. */
@@ -38,6 +40,10 @@ public final class DocumentMerger {
         }
         raiseVerdictFloor(entry);
         if (wasPurged(entry, current)) {
+            if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
+                // The entry predates an earlier recovery of this side, which may have lost it instead of deleting it.
+                displacedVersions.sendBack(entry);
+            }
             state.appendMutation(Mutation.Kind.PURGE, entry.key(), entry.version(), entry.vector(), Content.EMPTY);
             return;
         }
@@ -45,6 +51,9 @@ public final class DocumentMerger {
                 Math.max(current.vector().east(), entry.vector().east()),
                 Math.max(current.vector().west(), entry.vector().west()));
         if (entry.version().isNewerThan(current.version()) || isReissuedVersion(entry, current)) {
+            if (merge.isPeerStreamReplaced() && entry.version().isNewerThan(current.version())) {
+                displacedVersions.sendIfUnseen(entry, current);
+            }
             versionWriter.storeVersion(entry, current, vector);
         } else if (!vector.equals(current.vector())) {
             documents.writeVector(entry.key(), current, vector);
@@ -62,6 +71,15 @@ public final class DocumentMerger {
         } else if (!entry.kind().isBodyOmitted()) {
             versionWriter.storeVersion(entry, current, entry.vector());
         }
+    }
+
+    /**
+     * Returns whether {@code write} may be the replay of a write whose document was since deleted and purged. Replays land
+     * before this side's scan begins, and so before the peer's scan, whose entry for the key then removes it there.
+     */
+    public boolean mayRevivePurgedDocument(Mutation write, DocumentMetadata current) {
+        return wasPurged(write, current)
+                && (merge.getSendStep() == MergeStep.WAITING || merge.getSendStep() == MergeStep.DRAINING);
     }
 
     /** Returns whether {@code entry} holds exactly the document's present version and content. */
@@ -82,7 +100,7 @@ public final class DocumentMerger {
 
     // A side that did not go backward has seen every version that the other holds, so only a purge explains an absence.
     private boolean wasPurged(Mutation entry, DocumentMetadata current) {
-        return merge.hasRecoveryState(RecoveryState.ASSISTING)
+        return merge.isIntactSide()
                 && current.version().equals(Version.NONE)
                 && entry.version().timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
     }

@@ -16,6 +16,8 @@ public enum Table {
     RECEIVED_TOMBSTONES(5),
     /** Dictionary ID to compression dictionary, and one record that lists the IDs. */
     DICTIONARIES(6),
+    /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
+    MERGE_VERSIONS(14),
     /** Inbound sequence to the elided write whose body the other site must keep. */
     MISSING_BODIES(8);
 
