@@ -18,6 +18,7 @@ final class RaftGroup implements ReplicatedLog {
     private final RaftContext shard;
     private final Runnable progressListener = this::onLogProgress;
     private @Nullable Leader leader;
+    private @Nullable Long firstFollowedMillis;
 
     /** Whether a bootstrap is not yet durable. Until it is, its term must not reach another replica. */
     private boolean isMuted;
@@ -54,6 +55,11 @@ final class RaftGroup implements ReplicatedLog {
     @Override
     public long getRecoveryEpoch() {
         return RecoveryEpochs.getEpoch(replica.getTerm());
+    }
+
+    @Override
+    public long getMillisSinceFirstLeader() {
+        return firstFollowedMillis == null ? 0 : shard.getNowMillis() - firstFollowedMillis;
     }
 
     @Override
@@ -280,6 +286,9 @@ final class RaftGroup implements ReplicatedLog {
         }
         if (replica.getMemberships().isKnown()) {
             election.onLeaderKnown();
+            if (firstFollowedMillis == null) {
+                firstFollowedMillis = shard.getNowMillis();
+            }
             follower.receive(sender, message);
         } else {
             // Invariant: a replica that holds data knows whom to ask whether it has been removed.

@@ -45,4 +45,9 @@ public interface ReplicatedLog {
     default boolean isDamaged() {
         return false;
     }
+
+    /** Returns the time since this replica first followed a leader after the process started, or 0 if it has not. */
+    default long getMillisSinceFirstLeader() {
+        return Long.MAX_VALUE;
+    }
 }
