@@ -1,5 +1,6 @@
 package io.twinsite.node;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -9,6 +10,10 @@ import io.twinsite.node.replication.PartitionTargetStore;
 import io.twinsite.node.routing.Announcement;
 import io.twinsite.node.routing.ClockMonitor;
 import io.twinsite.node.routing.LeaderAnnouncer;
+import io.twinsite.node.space.SiteSpace;
+import io.twinsite.node.space.SpaceAdmission;
+import io.twinsite.node.space.SpaceLevel;
+import io.twinsite.node.space.SpaceReport;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.raft.RaftHost;
@@ -22,6 +27,7 @@ import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.shard.ShardContext;
+import io.twinsite.store.shard.StoreCounter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +53,8 @@ public final class Shard implements AutoCloseable {
     private final ShardPersistence persistence;
     private final LeaderAnnouncer announcer;
     private final ClockMonitor clockMonitor;
+    private final SiteSpace siteSpace;
+    private final SpaceAdmission spaceAdmission;
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -84,6 +92,8 @@ public final class Shard implements AutoCloseable {
                 (node, buffer, length) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, buffer, length),
                 new PartitionHost());
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
+        siteSpace = new SiteSpace(settings.self(), clock, transport);
+        spaceAdmission = new SpaceAdmission(siteSpace, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
@@ -100,6 +110,7 @@ public final class Shard implements AutoCloseable {
     /** Sets the nodes of both sites. */
     public void setMembers(List<NodeId> members) {
         announcer.setMembers(members);
+        siteSpace.setMembers(members);
     }
 
     /**
@@ -130,7 +141,8 @@ public final class Shard implements AutoCloseable {
 
     /** Executes a request for a key of this shard. {@code callback} runs once; for a refusal, during this call. */
     public void submitRequest(Request request, Consumer<Response> callback) {
-        Partition partition = partitions[request.key().getPartition(partitions.length)];
+        int partitionIndex = request.key().getPartition(partitions.length);
+        Partition partition = partitions[partitionIndex];
         if (partition == null) {
             callback.accept(Replies.NOT_LEADER);
         } else if (persistence.getPendingWalBytes() > ShardPersistence.MAX_PENDING_WAL_BYTES) {
@@ -138,6 +150,9 @@ public final class Shard implements AutoCloseable {
                     ErrorCode.OVERLOADED,
                     "the write-ahead log is behind: pending_bytes=%d, limit=%d"
                             .formatted(persistence.getPendingWalBytes(), ShardPersistence.MAX_PENDING_WAL_BYTES)));
+        } else if (partition.isAcceptingRequests() && !spaceAdmission.canAdmitRequest(partitionIndex, request)) {
+            storeContext.countEvent(StoreCounter.DISK_FULL_REFUSALS);
+            callback.accept(spaceAdmission.createRefusal(partitionIndex));
         } else {
             partition.submit(request, callback);
         }
@@ -154,6 +169,8 @@ public final class Shard implements AutoCloseable {
             raft.receive(sender.number(), buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
             replicator.receive(sender.number(), buffer, 0, length);
+        } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
+            siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement);
@@ -168,6 +185,14 @@ public final class Shard implements AutoCloseable {
     /** While drained, the shard hands its leaderships to other nodes. */
     public void setDrained(boolean isDrained) {
         this.isDrained = isDrained;
+    }
+
+    /** Sets the state of the node's disk. While that is full, the shard hands its leaderships to nodes that have room. */
+    public void setDiskState(SpaceLevel level, long engineBytes) {
+        long replicaCount = getPartitions().stream()
+                .filter(partition -> partition.getAppliedIndex() > 0)
+                .count();
+        siteSpace.setLocalReport(new SpaceReport(level, engineBytes / Math.max(1, replicaCount)));
     }
 
     public void onPeerConnected(NodeId peer) {
@@ -189,12 +214,15 @@ public final class Shard implements AutoCloseable {
     public void tick() {
         boolean isWithinBound = Math.abs(getClockSkewMillis())
                 <= settings.store().clockSkewBound().toMillis();
-        raft.setLeadershipEligible(isWithinBound && !isDrained);
+        raft.setLeadershipEligible(isWithinBound && !isDrained && siteSpace.getLocalLevel() == SpaceLevel.AVAILABLE);
         persistence.tick(clock.getMonotonicNanos());
         raft.tick();
         storeContext.tick();
         replicator.tick();
         announcer.tick();
+        if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
+            siteSpace.sendReportIfDue();
+        }
     }
 
     /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
@@ -254,13 +282,25 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public boolean canStoreEntries(int groupId, boolean isCatchUp) {
+            return spaceAdmission.canStoreEntries(groupId, isCatchUp);
+        }
+
+        @Override
+        public boolean canImportSnapshot(int groupId) {
+            return !storeContext.getStorage().isNearPressure() && canStoreEntries(groupId, true);
+        }
+
+        @Override
         public void onLeaderChanged(int groupId, int leaderId, long term) {
             announcer.recordLeader(groupId, leaderId, term);
             replicator.stopPartition(groupId);
             Partition partition = partitions[groupId];
             if (partition != null && partition.isLeader()) {
                 replicator.startPartition(
-                        groupId, new PartitionChangeSource(partition), new PartitionTargetStore(partition));
+                        groupId,
+                        new PartitionChangeSource(partition),
+                        new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
             }
         }
     }

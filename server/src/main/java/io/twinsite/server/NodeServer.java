@@ -6,6 +6,8 @@ import io.twinsite.node.ShardEnvironment;
 import io.twinsite.node.ShardSettings;
 import io.twinsite.node.ShardTransport;
 import io.twinsite.node.routing.LeaderDirectory;
+import io.twinsite.node.space.DiskMonitor;
+import io.twinsite.node.space.SpaceLevel;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
@@ -32,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +47,6 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeServer {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-    private static final int DISK_POLL_INTERVAL_MILLIS = 500;
     private static final int THREAD_SCAN_INTERVAL_SECONDS = 5;
 
     private final NodeConfig config;
@@ -126,8 +128,11 @@ final class NodeServer {
                 .join();
         services.members().addListener(this::publishMembers);
         publishMembers();
-        var _ = controlLoop.scheduleWithFixedDelay(
-                this::publishFreeDiskBytes, 0, DISK_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        publishDiskState();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("disk-monitor").daemon().factory())
+                .scheduleWithFixedDelay(
+                        this::publishDiskState, 0, DiskMonitor.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         storage.getWal().startWriter(Duration.ZERO, index -> runners.get(index).notifyWalSynced(), this::haltNode);
         runners.forEach(ShardRunner::startTicking);
     }
@@ -157,10 +162,19 @@ final class NodeServer {
                 .updateAllShards(shard -> shard.setMembers(services.members().getNodeIds()));
     }
 
-    private void publishFreeDiskBytes() {
-        long freeBytes = storage.getFreeDiskBytes();
-        var _ = services.shards()
-                .updateAllShards(shard -> shard.getStoreContext().setFreeDiskBytes(freeBytes));
+    private void publishDiskState() {
+        try {
+            SpaceLevel previousLevel = storage.getDiskMonitor().getLevel();
+            SpaceLevel level =
+                    storage.getDiskMonitor().pollLevel(storage.getWal().getLog(), storage.getEngine());
+            if (level != previousLevel) {
+                LOG.warn("disk space changed: level={}, free_bytes={}", level, storage.getFreeDiskBytes());
+            }
+            long engineBytes = storage.getDiskMonitor().getEngineBytes();
+            var _ = services.shards().updateAllShards(shard -> shard.setDiskState(level, engineBytes));
+        } catch (RuntimeException failure) {
+            haltNode(failure);
+        }
     }
 
     private void haltNode(Throwable failure) {

@@ -1,12 +1,15 @@
 package io.twinsite.server;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.node.space.DiskMonitor;
+import io.twinsite.node.space.DiskReserve;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.DataDirectory;
+import io.twinsite.storage.disk.FileVolume;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.wal.WalOptions;
 import io.twinsite.storage.wal.WalService;
@@ -18,6 +21,7 @@ public final class NodeStorage {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
 
     private final DataDirectory directory;
+    private final DiskMonitor diskMonitor;
     private final WalService wal;
     private final StorageEngine engine;
 
@@ -25,6 +29,9 @@ public final class NodeStorage {
         this.directory = directory;
         Tuning tuning = config.tuning();
         int segmentBytes = Math.toIntExact(tuning.walSegmentSize().bytes());
+        diskMonitor = new DiskMonitor(
+                new FileVolume(config.dataDirectory().resolve("reserve")),
+                DiskReserve.forDisk(getTotalDiskBytes(), config.shardCount(), segmentBytes));
         int segmentCount = Math.toIntExact(tuning.walSize().bytes() / segmentBytes);
         wal = new WalService(
                 directory.getWalDirectory(), new WalOptions(config.shardCount(), segmentBytes, segmentCount));
@@ -65,7 +72,11 @@ public final class NodeStorage {
     }
 
     public long getFreeDiskBytes() {
-        return directory.getUsableBytes();
+        return diskMonitor.getFreeBytes();
+    }
+
+    public DiskMonitor getDiskMonitor() {
+        return diskMonitor;
     }
 
     public long getTotalDiskBytes() {

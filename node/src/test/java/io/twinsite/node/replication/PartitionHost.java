@@ -239,7 +239,8 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0]);
         partition.onLeadershipAcquired(partition.getAppliedIndex());
-        replicator.startPartition(0, new PartitionChangeSource(partition), new PartitionTargetStore(partition));
+        replicator.startPartition(
+                0, new PartitionChangeSource(partition), new PartitionTargetStore(partition, () -> true));
     }
 
     // Reading the log also finds the deferred writes that land after their client's leader has gone.

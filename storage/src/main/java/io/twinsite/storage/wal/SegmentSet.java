@@ -3,6 +3,7 @@ package io.twinsite.storage.wal;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -75,12 +76,25 @@ final class SegmentSet implements Closeable {
         return startNextSegment(firstNumber, writeBuffer);
     }
 
-    /** Starts a segment after the last, which is synced, and retires the segments below {@code requiredNumber}. */
-    WalSegment startNextSegment(int requiredNumber, ByteBuffer writeBuffer) throws IOException {
+    /** Waits for the next segment's file, and repeats its preparation if that failed for lack of space. */
+    void completePreparation() {
         waitForPreparation();
         if (preparation.isCompletedExceptionally()) {
-            throw StorageException.wrapFailure("segment preparation failed", preparation.exceptionNow());
+            if (!DiskFull.isCauseOf(preparation.exceptionNow())) {
+                throw StorageException.wrapFailure("segment preparation failed", preparation.exceptionNow());
+            }
+            prepareFile(getNextNumber(), getFirstNumber());
+            preparation = CompletableFuture.allOf();
         }
+    }
+
+    int getFirstNumber() {
+        return segments.firstKey();
+    }
+
+    /** Starts a segment after the last, which is synced, and retires the segments below {@code requiredNumber}. */
+    WalSegment startNextSegment(int requiredNumber, ByteBuffer writeBuffer) throws IOException {
+        completePreparation();
         int previousEndSector =
                 segments.isEmpty() ? 0 : getSegment(segments.lastKey()).getEndSector();
         WalSegment segment = openSegment(getNextNumber());

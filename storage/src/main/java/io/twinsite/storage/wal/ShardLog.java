@@ -156,7 +156,7 @@ public final class ShardLog {
      * groups until that group is compacted.
      */
     public void reclaimSpace(CompactionHandler handler) {
-        int targetSegment = log.getActiveSegmentNumber() - options.retainedSegmentCount() + 1;
+        int targetSegment = log.getActiveSegmentNumber() - log.getRetainedSegmentCount() + 1;
         if (targetSegment <= releaseSegment || durableBatchNumber < releaseBatchNumber) {
             return;
         }

@@ -1,6 +1,7 @@
 package io.twinsite.storage.wal;
 
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,6 +69,10 @@ public final class WalService implements AutoCloseable {
             if (log.hasSubmittedBatches()) {
                 long nextCommitNanos = System.nanoTime() + minIntervalNanos;
                 log.writeCommit();
+                if (log.isWaitingForSpace()) {
+                    LockSupport.parkNanos(DiskFull.RETRY_INTERVAL_NANOS);
+                    continue;
+                }
                 log.syncCommit(durabilityListener);
                 LockSupport.parkNanos(nextCommitNanos - System.nanoTime());
             } else {

@@ -3,6 +3,7 @@ package io.twinsite.storage.wal;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ public final class WriteAheadLog implements AutoCloseable {
      */
     private static final int READ_CACHE_BYTES = 256 << 20;
 
+    /** A restart starts one segment and prepares another. */
+    private static final int SEGMENTS_PER_RESTART = 2;
+
     private final WalOptions options;
     private final SegmentSet segments;
     private final Runnable submitListener;
@@ -36,6 +40,8 @@ public final class WriteAheadLog implements AutoCloseable {
     private final Queue<WalBatch> submittedBatches = new ConcurrentLinkedQueue<>();
     private final List<WalBatch> commitBatches = new ArrayList<>();
     private volatile WalSegment activeSegment;
+    private volatile int segmentCountLimit = Integer.MAX_VALUE;
+    private volatile boolean isWaitingForSpace;
     private long commitAddress;
     private int commitBytes;
     private @Nullable StorageException failure;
@@ -86,35 +92,49 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** Returns whether {@link #writeCommit} has work. Thread-safe. */
     public boolean hasSubmittedBatches() {
-        return !submittedBatches.isEmpty();
+        return isWaitingForSpace || !submittedBatches.isEmpty();
+    }
+
+    /** While {@code isScarce}, the log recycles the segments that it has instead of adding more. One thread may call it. */
+    public void setSpaceScarce(boolean isScarce) {
+        if (!isScarce) {
+            segmentCountLimit = Integer.MAX_VALUE;
+        } else if (segmentCountLimit == Integer.MAX_VALUE) {
+            segmentCountLimit =
+                    Math.max(WalOptions.MIN_SEGMENT_COUNT, segments.getSegmentCount() - SEGMENTS_PER_RESTART);
+        }
+    }
+
+    /** Returns whether the last {@link #writeCommit} found no space. It must then be repeated instead of synced. */
+    public boolean isWaitingForSpace() {
+        return isWaitingForSpace;
     }
 
     /** Writes the submitted batches of all shards, up to a size limit, as one commit. */
     public void writeCommit() {
         throwIfFailed();
-        if (!commitBatches.isEmpty()) {
-            throw new IllegalStateException("the previous commit is not synced: commitBytes=" + commitBytes);
+        if (!isWaitingForSpace) {
+            collectBatches();
         }
-        commitBytes = 0;
-        var parts = new ArrayList<ByteBuffer>();
-        while (commitBytes < TARGET_COMMIT_BYTES && hasSubmittedBatches()) {
-            WalBatch batch = submittedBatches.remove();
-            commitBatches.add(batch);
-            parts.add(batch.wrapRecords());
-            commitBytes += batch.getSizeBytes();
-        }
+        boolean isRepeatable = true;
         try {
-            if (isRotationRequired()) {
-                int requiredSegment = shards.stream()
-                        .mapToInt(ShardLog::getFirstRequiredSegment)
-                        .min()
-                        .orElseThrow();
+            int requiredSegment = findRequiredSegment();
+            if (isRotationRequired(requiredSegment)) {
+                segments.completePreparation();
+                isRepeatable = false;
                 activeSegment = segments.startNextSegment(requiredSegment, writeBuffer);
+                isRepeatable = true;
             }
+            var parts = new ArrayList<ByteBuffer>(commitBatches.size());
+            commitBatches.forEach(batch -> parts.add(batch.wrapRecords()));
             commitAddress = activeSegment.getEndAddress();
             activeSegment.appendCommit(parts, commitBytes, writeBuffer);
+            isWaitingForSpace = false;
         } catch (IOException | RuntimeException exception) {
-            throw recordFailure("write", exception);
+            if (!isRepeatable || !DiskFull.isCauseOf(exception)) {
+                throw recordFailure("write", exception);
+            }
+            isWaitingForSpace = true;
         }
     }
 
@@ -125,6 +145,9 @@ public final class WriteAheadLog implements AutoCloseable {
      */
     public void syncCommit(IntConsumer durabilityListener) {
         throwIfFailed();
+        if (isWaitingForSpace) {
+            throw new StorageException("the commit waits for disk space: commitBytes=" + commitBytes);
+        }
         try {
             if (commitBytes > 0) {
                 activeSegment.getFile().syncData();
@@ -153,6 +176,10 @@ public final class WriteAheadLog implements AutoCloseable {
         submitListener.run();
     }
 
+    int getRetainedSegmentCount() {
+        return Math.min(options.retainedSegmentCount(), segmentCountLimit);
+    }
+
     int getActiveSegmentNumber() {
         return activeSegment.getNumber();
     }
@@ -176,7 +203,31 @@ public final class WriteAheadLog implements AutoCloseable {
         }
     }
 
-    private boolean isRotationRequired() {
+    private void collectBatches() {
+        if (!commitBatches.isEmpty()) {
+            throw new IllegalStateException("the previous commit is not synced: commitBytes=" + commitBytes);
+        }
+        commitBytes = 0;
+        while (commitBytes < TARGET_COMMIT_BYTES && hasSubmittedBatches()) {
+            commitBatches.add(submittedBatches.remove());
+            commitBytes += commitBatches.getLast().getSizeBytes();
+        }
+    }
+
+    private int findRequiredSegment() {
+        int requiredSegment = Integer.MAX_VALUE;
+        for (ShardLog shard : shards) {
+            requiredSegment = Math.min(requiredSegment, shard.getFirstRequiredSegment());
+        }
+        return requiredSegment;
+    }
+
+    private boolean isRotationRequired(int requiredSegment) {
+        // Only a rotation retires segments, and a full node writes too little to cause one.
+        if (segmentCountLimit != Integer.MAX_VALUE
+                && requiredSegment >= segments.getFirstNumber() + SEGMENTS_PER_RESTART) {
+            return true;
+        }
         int endSector = activeSegment.getEndSector();
         boolean holdsOnlyHeader = endSector == Sector.SECTORS_PER_BLOCK;
         return commitBytes > 0

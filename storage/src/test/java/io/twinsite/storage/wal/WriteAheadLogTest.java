@@ -120,13 +120,22 @@ class WriteAheadLogTest {
     }
 
     @Test
-    void keepsAcknowledgedEntriesWhenDiskFills() {
+    void keepsAcknowledgedEntriesWhenDiskFillsAndResumesWithSpace() {
         disk.setCapacityBytes(disk.getUsedBytes());
 
-        assertThatThrownBy(() -> commitEntries(100)).hasMessageContaining("No space left");
+        assertThatThrownBy(() -> commitEntries(100)).hasMessageContaining("waits for disk space");
 
         assertThat(WriteAheadLog.open(disk.copyDisk(), OPTIONS).getShard(0).getLastIndex(0))
                 .isPositive()
+                .isEqualTo(shard.pollDurableBatch());
+
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        log.writeCommit();
+        log.syncCommit(_ -> {});
+        commitEntries(1);
+
+        assertThat(WriteAheadLog.open(disk.copyDisk(), OPTIONS).getShard(0).getLastIndex(0))
+                .isEqualTo(shard.getLastIndex(0))
                 .isEqualTo(shard.pollDurableBatch());
     }
 
