@@ -2,17 +2,21 @@ package io.twinsite.storage.memory;
 
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
+import io.twinsite.storage.segment.SegmentDisk;
+import io.twinsite.storage.segment.SegmentFile;
+import io.twinsite.storage.segment.SegmentMapping;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A deterministic, single-threaded disk that loses unsynced writes, fills up, fails and flips bits on request. */
-public final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk, SegmentDisk {
     private static final int WRITE_BUFFER_BYTES = 2 * BLOCK_BYTES;
 
     private final SortedMap<String, MemoryFile> files = new TreeMap<>();
@@ -23,6 +27,8 @@ public final class MemoryDisk implements Disk {
     private long capacityBytes = Long.MAX_VALUE;
     private long remainingOperationCount = Long.MAX_VALUE;
     private boolean isNextSyncFailing;
+    private boolean isEvictingPages;
+    private Runnable waitListener = () -> {};
 
     public MemoryDisk() {
         recordDirectoryVersion();
@@ -45,12 +51,12 @@ public final class MemoryDisk implements Disk {
 
     /** Inverts one random bit of one random file, if the disk holds any data. */
     public void flipRandomBit(RandomGenerator random) {
-        List<MemoryFile> candidates =
-                files.values().stream().filter(file -> file.getSizeBytes() > 0).toList();
-        if (!candidates.isEmpty()) {
-            MemoryFile file = candidates.get(random.nextInt(candidates.size()));
-            file.flipBit(random.nextLong(file.getSizeBytes() * Byte.SIZE));
-        }
+        pickFile(random).ifPresent(file -> file.flipBit(random.nextLong(file.getSizeBytes() * Byte.SIZE)));
+    }
+
+    /** Makes one random sector unreadable until it is written: reads fail, and a mapping shows zeros. */
+    public void failRandomSector(RandomGenerator random) {
+        pickFile(random).ifPresent(file -> file.failSector(random.nextLong(file.getSizeBytes())));
     }
 
     public void flipBit(String name, long bitIndex) throws IOException {
@@ -65,19 +71,23 @@ public final class MemoryDisk implements Disk {
         var copy = new MemoryDisk();
         directoryVersions
                 .get(random.nextInt(directoryVersions.size()))
-                .forEach((name, file) -> copy.addSyncedFile(name, file.copyAfterPowerLoss(random)));
+                .forEach((name, file) -> copy.addSyncedFile(name, file.copyAfterPowerLoss(copy, random)));
         return copy;
     }
 
     /** Returns an independent disk with every write so far, synced, and without injected failures. */
     public MemoryDisk copyDisk() {
         var copy = new MemoryDisk();
-        files.forEach((name, file) -> copy.addSyncedFile(name, file.readBytes(0, (int) file.getSizeBytes())));
+        files.forEach((name, file) -> copy.addSyncedFile(name, file.copyFile(copy, (int) file.getSizeBytes())));
         return copy;
     }
 
     public long getUsedBytes() {
         return files.values().stream().mapToLong(MemoryFile::getSizeBytes).sum();
+    }
+
+    public int getMappingCount() {
+        return files.values().stream().mapToInt(MemoryFile::getMappingCount).sum();
     }
 
     @Override
@@ -87,12 +97,22 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        if (!files.containsKey(name)) {
-            beginOperation(0);
-            files.put(name, new MemoryFile(this, new byte[0]));
-            recordDirectoryVersion();
-        }
-        return getFile(name);
+        return createIfAbsent(name);
+    }
+
+    @Override
+    public SegmentFile openSegmentFile(String name) throws IOException {
+        return createIfAbsent(name);
+    }
+
+    @Override
+    public SegmentMapping mapFile(String name) throws IOException {
+        return getFile(name).addMapping();
+    }
+
+    @Override
+    public String describeFile(String name) {
+        return name;
     }
 
     @Override
@@ -109,6 +129,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
+        waitForDevice();
         beginOperation(0);
         markDirectorySynced();
     }
@@ -116,6 +137,22 @@ public final class MemoryDisk implements Disk {
     @Override
     public ByteBuffer allocateWriteBuffer() {
         return ByteBuffer.allocate(WRITE_BUFFER_BYTES);
+    }
+
+    void setWaitListener(Runnable listener) {
+        waitListener = listener;
+    }
+
+    void waitForDevice() {
+        waitListener.run();
+    }
+
+    void setEvictingPages(boolean isEvicting) {
+        isEvictingPages = isEvicting;
+    }
+
+    boolean isEvictingPages() {
+        return isEvictingPages;
     }
 
     void beginOperation(long growthBytes) throws IOException {
@@ -133,6 +170,21 @@ public final class MemoryDisk implements Disk {
         return isFailing;
     }
 
+    private Optional<MemoryFile> pickFile(RandomGenerator random) {
+        List<MemoryFile> candidates =
+                files.values().stream().filter(file -> file.getSizeBytes() > 0).toList();
+        return candidates.isEmpty() ? Optional.empty() : Optional.of(candidates.get(random.nextInt(candidates.size())));
+    }
+
+    private MemoryFile createIfAbsent(String name) throws IOException {
+        if (!files.containsKey(name)) {
+            beginOperation(0);
+            files.put(name, new MemoryFile(this, new byte[0]));
+            recordDirectoryVersion();
+        }
+        return getFile(name);
+    }
+
     private MemoryFile getFile(String name) throws IOException {
         MemoryFile file = files.get(name);
         if (file == null) {
@@ -144,12 +196,15 @@ public final class MemoryDisk implements Disk {
     private MemoryFile removeFile(String name) throws IOException {
         beginOperation(0);
         MemoryFile file = getFile(name);
+        if (file.getMappingCount() > 0) {
+            throw new IllegalStateException("a removed file is still mapped: name=" + name);
+        }
         files.remove(name);
         return file;
     }
 
-    private void addSyncedFile(String name, byte[] content) {
-        files.put(name, new MemoryFile(this, content));
+    private void addSyncedFile(String name, MemoryFile file) {
+        files.put(name, file);
         markDirectorySynced();
     }
 

@@ -1,22 +1,51 @@
 package io.twinsite.storage.memory;
 
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A store whose committed state stands for the disk. */
 public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.Batch, KeyValueStore.Snapshot {
+    /** The value of a damaged key; compared by identity. */
+    private static final byte[] DAMAGED = new byte[0];
+
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    private Runnable waitListener = () -> {};
+    private boolean isFull;
+
+    /** Makes every commit fail while {@code isFull}. */
+    public void setFull(boolean isFull) {
+        this.isFull = isFull;
+    }
+
+    /** Makes the reads of one random value fail until it is replaced or deleted, if the store holds any. */
+    public synchronized void damageRandomValue(RandomGenerator random) {
+        if (!values.isEmpty()) {
+            damageValue(List.copyOf(values.keySet()).get(random.nextInt(values.size())));
+        }
+    }
+
+    public synchronized void damageValue(byte[] key) {
+        values.replace(key, DAMAGED);
+    }
 
     @Override
     public synchronized byte @Nullable [] getValue(byte[] key) {
-        return values.get(key);
+        byte[] value = values.get(key);
+        return value == null ? null : verifyValue(key, value);
     }
 
     @Override
@@ -36,8 +65,16 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     }
 
     @Override
-    public synchronized void commitBatch(Consumer<Batch> batchWriter) {
-        batchWriter.accept(this);
+    public void commitBatch(Consumer<Batch> batchWriter) {
+        var batch = new DeferredBatch();
+        batchWriter.accept(batch);
+        waitListener.run();
+        if (isFull) {
+            throw new StorageException("cannot commit a batch", new IOException("No space left on device"));
+        }
+        synchronized (this) {
+            batch.changes.forEach(Runnable::run);
+        }
     }
 
     @Override
@@ -61,7 +98,11 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
                 values.subMap(new KeySpace(partition, 0).getStartKey(), new KeySpace(partition + 1, 0).getStartKey()));
     }
 
-    synchronized MemoryKeyValueStore copyStore() {
+    void setWaitListener(Runnable listener) {
+        waitListener = listener;
+    }
+
+    public synchronized MemoryKeyValueStore copyStore() {
         return copyValues(values);
     }
 
@@ -79,12 +120,39 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
         var entry = values.ceilingEntry(fromKey);
         return entry == null || Arrays.compareUnsigned(entry.getKey(), toKey) >= 0
                 ? null
-                : new TableRecord(entry.getKey(), entry.getValue());
+                : new TableRecord(entry.getKey(), verifyValue(entry.getKey(), entry.getValue()));
     }
 
     private static MemoryKeyValueStore copyValues(SortedMap<byte[], byte[]> source) {
         var copy = new MemoryKeyValueStore();
         copy.values.putAll(source);
         return copy;
+    }
+
+    private static byte[] verifyValue(byte[] key, byte[] value) {
+        if (value == DAMAGED) {
+            throw new CorruptionException(
+                    "stored value is damaged: key=" + HexFormat.of().formatHex(key));
+        }
+        return value;
+    }
+
+    private final class DeferredBatch implements Batch {
+        final List<Runnable> changes = new ArrayList<>();
+
+        @Override
+        public void putValue(byte[] key, byte[] value) {
+            changes.add(() -> MemoryKeyValueStore.this.putValue(key, value));
+        }
+
+        @Override
+        public void deleteValue(byte[] key) {
+            changes.add(() -> MemoryKeyValueStore.this.deleteValue(key));
+        }
+
+        @Override
+        public void deleteRange(byte[] fromKey, byte[] toKey) {
+            changes.add(() -> MemoryKeyValueStore.this.deleteRange(fromKey, toKey));
+        }
     }
 }
