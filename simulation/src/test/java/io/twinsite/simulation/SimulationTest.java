@@ -24,6 +24,8 @@ class SimulationTest {
                 .collect(Collectors.toSet());
         assertThat(exercisedNames)
                 .contains(
+                        "engine.prefetches",
+                        "engine.segments_deleted",
                         "fault.old_disk",
                         "fault.site_power_loss",
                         "fault.two_empty_disks",

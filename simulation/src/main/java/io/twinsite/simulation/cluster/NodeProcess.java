@@ -7,6 +7,8 @@ import io.twinsite.node.ShardEnvironment;
 import io.twinsite.node.ShardTransport;
 import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.logstructured.LogStructuredEngine;
+import io.twinsite.storage.memory.MemoryEnvironment;
 import io.twinsite.storage.wal.WriteAheadLog;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.shard.StoreCounter;
@@ -29,6 +31,8 @@ public final class NodeProcess {
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final WriteAheadLog wal;
+    private final MemoryEnvironment engineEnvironment;
+    private final LogStructuredEngine engine;
     private final DictionaryRegistry dictionaries;
     private final LeaderDirectory leaders;
     private final List<Shard> shards = new ArrayList<>();
@@ -47,6 +51,8 @@ public final class NodeProcess {
         this.startNanos = scheduler.getNowNanos();
         var settings = cluster.getSettings();
         wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.wal());
+        engineEnvironment = new MemoryEnvironment(scheduler, node.getDisks().engine());
+        engine = new LogStructuredEngine(engineEnvironment, settings.engine(), settings.engineSegmentBytes());
         dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
         leaders = new LeaderDirectory(node.getId().site(), settings.partitionCount());
         isFlushScheduled = new boolean[settings.shardCount()];
@@ -57,8 +63,13 @@ public final class NodeProcess {
                 node.bootIfStopped(
                         scheduler.getRandom().nextLong(Duration.ofDays(1).toNanos())),
                 startNanos);
-        while (shards.size() < settings.shardCount()) {
-            shards.add(openShard(shards.size(), clock));
+        try {
+            while (shards.size() < settings.shardCount()) {
+                shards.add(openShard(shards.size(), clock));
+            }
+        } catch (StorageException failure) {
+            close();
+            throw failure;
         }
         shards.forEach(this::scheduleTick);
     }
@@ -73,6 +84,10 @@ public final class NodeProcess {
 
     public boolean isPaused() {
         return isPaused;
+    }
+
+    public MemoryEnvironment getEngineEnvironment() {
+        return engineEnvironment;
     }
 
     public LeaderDirectory getLeaders() {
@@ -90,6 +105,7 @@ public final class NodeProcess {
 
     public void setPaused(boolean isPaused) {
         this.isPaused = isPaused;
+        engineEnvironment.setPaused(isPaused);
         var steps = List.copyOf(pausedSteps);
         pausedSteps.clear();
         steps.forEach(this::runStep);
@@ -119,6 +135,11 @@ public final class NodeProcess {
             shard.close();
         }
         dictionaries.close();
+        engine.close();
+        scheduler.addCoverage(
+                "engine.segments_deleted",
+                node.getDisks().engine().segmentDisk().takeDeletedFileCount());
+        scheduler.addCoverage("engine.prefetches", engineEnvironment.getPrefetchCount());
     }
 
     private Shard openShard(int shardIndex, NodeClock clock) {
@@ -128,7 +149,7 @@ public final class NodeProcess {
                 clock,
                 scheduler.getRandom().split(),
                 wal,
-                node.getDisks().engine(),
+                engine,
                 dictionaries,
                 transport,
                 leaders,

@@ -5,6 +5,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.memory.MemoryDisk;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its disks, its wall clock, and the server process that may be running on it. */
@@ -68,7 +69,7 @@ public final class SimulatedNode {
         startIfEnabled();
     }
 
-    /** Kills the process. Its unsynced log writes stay in the page cache. */
+    /** Kills the process. Its unsynced writes stay in the page cache. */
     public void killProcess() {
         isEnabled = false;
         exitProcess();
@@ -87,10 +88,10 @@ public final class SimulatedNode {
         disks = newDisks;
     }
 
-    /** Returns the log's disk, and allows the process to halt on the I/O errors that the caller injects there. */
+    /** Returns the log's or the segments' disk, and allows the process to halt on the I/O errors that the caller injects there. */
     public MemoryDisk prepareDiskFault() {
         hadDiskFault = true;
-        return disks.walDisk();
+        return scheduler.pickElement(List.of(disks.walDisk(), disks.engine().segmentDisk()));
     }
 
     public void flipLogBit() {
@@ -129,7 +130,6 @@ public final class SimulatedNode {
             cluster.notifyPeers(this, shard -> shard.onPeerDisconnected(id));
         }
         closeProcess();
-        disks = new NodeDisks(disks.walDisk(), disks.engine().copyDurableState(), disks.hasFlippedBit());
     }
 
     private void closeProcess() {

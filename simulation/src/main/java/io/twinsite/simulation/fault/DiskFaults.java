@@ -6,9 +6,11 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.storage.memory.MemoryEnvironment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Faults of one node's disk. */
@@ -33,7 +35,8 @@ final class DiskFaults {
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
                 new Fault("full_disk", DiskFaults::fillDisk),
-                new Fault("stalled_flush", DiskFaults::stallFlush));
+                new Fault("stalled_flush", node -> toggleEngine(node, MemoryEnvironment::setFlushStalled)),
+                new Fault("slow_reads", node -> toggleEngine(node, MemoryEnvironment::setReadsSlow)));
     }
 
     /** Counts every node of {@code site} as damaged, because a restored backup may already include a lost disk. */
@@ -101,18 +104,18 @@ final class DiskFaults {
     }
 
     private static Runnable fillDisk(SimulatedNode node) {
-        var disk = node.prepareDiskFault();
+        node.prepareDiskFault();
+        var disk = node.getDisks().walDisk();
         var engine = node.getDisks().engine();
         return ProcessFaults.toggleProcess(node, (process, isFull) -> {
             disk.setCapacityBytes(isFull ? disk.getUsedBytes() : Long.MAX_VALUE);
-            engine.setFlushStalled(isFull);
+            engine.setFull(isFull);
             process.deliverToAllShards(shard -> shard.getStoreContext().setFreeDiskBytes(isFull ? 0 : Long.MAX_VALUE));
         });
     }
 
-    private static Runnable stallFlush(SimulatedNode node) {
-        var engine = node.getDisks().engine();
-        engine.setFlushStalled(true);
-        return () -> engine.setFlushStalled(false);
+    private static Runnable toggleEngine(SimulatedNode node, BiConsumer<MemoryEnvironment, Boolean> setter) {
+        return ProcessFaults.toggleProcess(
+                node, (process, isActive) -> setter.accept(process.getEngineEnvironment(), isActive));
     }
 }

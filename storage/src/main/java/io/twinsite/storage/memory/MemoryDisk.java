@@ -28,6 +28,7 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     private long remainingOperationCount = Long.MAX_VALUE;
     private boolean isNextSyncFailing;
     private boolean isEvictingPages;
+    private int deletedFileCount;
     private Runnable waitListener = () -> {};
 
     public MemoryDisk() {
@@ -86,6 +87,13 @@ public final class MemoryDisk implements Disk, SegmentDisk {
         return files.values().stream().mapToLong(MemoryFile::getSizeBytes).sum();
     }
 
+    /** Returns the number of deletions since the previous call. */
+    public int takeDeletedFileCount() {
+        int count = deletedFileCount;
+        deletedFileCount = 0;
+        return count;
+    }
+
     public int getMappingCount() {
         return files.values().stream().mapToInt(MemoryFile::getMappingCount).sum();
     }
@@ -124,6 +132,7 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     @Override
     public void deleteFile(String name) throws IOException {
         removeFile(name);
+        deletedFileCount++;
         recordDirectoryVersion();
     }
 

@@ -29,6 +29,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     private final EventLoop loop;
     private final EngineDisks disks;
     private long clockOffsetNanos;
+    private long prefetchCount;
     private boolean isInTask;
     private boolean isStopped;
     private boolean isPaused;
@@ -45,6 +46,10 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     public MemoryEnvironment(EventLoop loop, EngineDisks disks) {
         this.loop = loop;
         this.disks = disks;
+    }
+
+    public long getPrefetchCount() {
+        return prefetchCount;
     }
 
     /** Starts no task while {@code isPaused}. */
@@ -105,8 +110,10 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     @Override
     public Executor createExecutor(String name, int threadCount) {
         if (threadCount > 1) {
-            return task -> loop.scheduleWithin(
-                    areReadsSlow ? MAX_SLOW_READ_DELAY : MAX_START_DELAY, () -> runTask(name, task));
+            return task -> {
+                prefetchCount++;
+                loop.scheduleWithin(areReadsSlow ? MAX_SLOW_READ_DELAY : MAX_START_DELAY, () -> runTask(name, task));
+            };
         }
         var queue = new ArrayDeque<Runnable>();
         return task -> {
