@@ -198,7 +198,7 @@ public final class PartitionModel {
                 .toList();
     }
 
-    static Mutation createMutation(long sequence, Document document) {
+    public static Mutation createMutation(long sequence, Document document) {
         DocumentMetadata metadata = document.metadata();
         return new Mutation(
                 sequence,
