@@ -97,6 +97,21 @@ groups:
           summary: "The disk of {{ $labels.node }} is {{ $value | humanizePercentage }} free."
           runbook: docs/runbook.md#disk_low
 
+      - alert: TwinsiteDiskFilling
+        expr: twinsite_disk_time_until_full_seconds > 0 and twinsite_disk_time_until_full_seconds < 86400
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} will be full in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#disk_low
+
+      - alert: TwinsiteDiskFull
+        expr: twinsite_disk_time_until_full_seconds == 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full."
+          runbook: docs/runbook.md#disk_full
+
       - alert: TwinsiteOverloaded
         expr: rate(twinsite_store_overload_refusals_total[5m]) > 0
         for: 10m

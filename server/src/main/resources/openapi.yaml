@@ -605,6 +605,7 @@ components:
             - clock_skew
             - backlog_budget
             - disk_low
+            - disk_full
         site: { type: string }
         message: { type: string }
     Change:

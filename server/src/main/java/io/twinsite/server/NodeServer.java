@@ -68,13 +68,13 @@ final class NodeServer {
         this.config = config;
         var credentials = Credentials.read(config.credentialsFile());
         var members = new ClusterMembers(config.members());
-        shardSettings = ShardSettingsFactory.createSettings(config);
         peerPort = bindPort("peer_port", config.getSelf().peerPort());
         kvPort = bindPort("kv_port", config.getSelf().kvPort());
         httpPort = bindPort("http_port", config.getSelf().httpPort());
         // The ports are bound, so the previous process has stopped.
         clock = new SystemClock(config.getSelf().host());
         storage = NodeStorage.open(config);
+        shardSettings = ShardSettingsFactory.createSettings(config, storage.getTotalDiskBytes());
         var identity = PeerIdentity.fromConfig(config, credentials, storage.getClusterVersion());
         leaders = new LeaderDirectory(identity.self().site(), config.partitionCount());
         while (runners.size() < config.shardCount()) {

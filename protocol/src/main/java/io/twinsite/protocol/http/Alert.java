@@ -16,6 +16,7 @@ public record Alert(Cause cause, String site, String message) {
         SITES_MERGING,
         CLOCK_SKEW,
         BACKLOG_BUDGET,
-        DISK_LOW
+        DISK_LOW,
+        DISK_FULL
     }
 }

@@ -63,6 +63,16 @@ final class NodeMetrics {
                         report.shards().stream(), shard -> shard.blockedGroups().size()));
         addGauge("disk_free_bytes", "Free space for the data directory.", status.diskFreeBytes());
         addGauge("disk_size_bytes", "Size of the data directory's file system.", status.diskTotalBytes());
+        NodeReport.DiskState disk = report.resources().disk();
+        if (disk != null) {
+            addGauge("disk_reserve_bytes", "Free space below which the disk counts as full.", disk.reserveBytes());
+            addGauge(
+                    "disk_time_until_full_seconds",
+                    "Estimated time until the disk is full; 0 if it is, and NaN without an estimate.",
+                    disk.secondsUntilFull() == null
+                            ? Double.NaN
+                            : disk.secondsUntilFull().doubleValue());
+        }
         addGauge(
                 "engine_size_bytes",
                 "Disk space of the document engine.",

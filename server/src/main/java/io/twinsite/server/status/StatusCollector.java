@@ -55,7 +55,8 @@ public final class StatusCollector {
                 storage.getTotalDiskBytes(),
                 storage.getEngineBytes(),
                 storage.getWalBytes(),
-                services.config().tuning().backlogDiskBudget().bytes());
+                services.config().tuning().computeBacklogBudgetBytes(storage.getTotalDiskBytes()),
+                rateSampler.describeDisk(storage.getDiskMonitor()));
         List<ShardReport> shards = Blocking.awaitResult(services.shards().callAllShards(ShardReport::fromShard));
         return new NodeReport(services.self(), resources, rateSampler.getRates(), shards);
     }

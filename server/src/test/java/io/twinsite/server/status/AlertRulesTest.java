@@ -36,6 +36,8 @@ class AlertRulesTest {
     private long clockSkewMillis;
     private double backlogGrowthBytesPerSecond;
 
+    private NodeReport.DiskState diskState = new NodeReport.DiskState(false, 10, null);
+
     @Test
     void raisesNoAlertForWritesInFlight() {
         backlogs = List.of(new StreamStatus(0, StreamState.STREAMING, 10, 10_000, 10, 90));
@@ -74,6 +76,18 @@ class AlertRulesTest {
             assertThat(alert.cause()).isEqualTo(Cause.PARTITION_BLOCKED);
             assertThat(alert.message()).contains("waiting for east-3", "first_partitions=[1]");
         });
+    }
+
+    @Test
+    void warnsOneDayBeforeDiskIsFull() {
+        diskState = new NodeReport.DiskState(false, 10, 86_400L);
+        assertThat(findAlerts()).isEmpty();
+
+        diskState = new NodeReport.DiskState(false, 10, 86_399L);
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.DISK_LOW);
+
+        diskState = new NodeReport.DiskState(true, 10, 0L);
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.DISK_FULL);
     }
 
     @Test
@@ -127,7 +141,7 @@ class AlertRulesTest {
                 0, 1, List.of(1, 2, 3), new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, RecoveryState.NONE));
         return new NodeReport(
                 NODE,
-                new NodeReport.Resources("test", 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES),
+                new NodeReport.Resources("test", 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES, diskState),
                 new NodeReport.Rates(0, backlogGrowthBytesPerSecond, REPLICA_COUNT * backlogGrowthBytesPerSecond, 0),
                 List.of(new ShardReport(
                         List.of(partition),
