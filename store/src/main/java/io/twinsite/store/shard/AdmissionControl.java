@@ -17,6 +17,7 @@ public final class AdmissionControl {
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final StoreCounters counters;
+    private final DrainBudget drainBudget = new DrainBudget();
     private long pendingBytes;
     private long tickReadBytes;
     private int activeRequestCount;
@@ -27,6 +28,10 @@ public final class AdmissionControl {
         this.settings = settings;
         this.storage = storage;
         this.counters = counters;
+    }
+
+    public DrainBudget getDrainBudget() {
+        return drainBudget;
     }
 
     public long getPendingBytes() {
@@ -102,12 +107,18 @@ public final class AdmissionControl {
                 : checkRead();
     }
 
-    /** Checks a local write that would join a queue that holds {@code queuedWriteCount} others. */
-    public @Nullable Failure checkDeferral(long queuedWriteCount) {
+    /** Checks a local write for a queue that holds {@code queuedWriteCount} others and drains in {@code queueNanos}. */
+    public @Nullable Failure checkDeferral(long queuedWriteCount, long queueNanos, int sizeBytes) {
         if (queuedWriteCount >= Limits.MAX_DEFERRED_LOCAL_WRITES) {
             return refuseOverload("the document's queue is full: deferred_local_writes=%d, limit=%d"
                     .formatted(queuedWriteCount, Limits.MAX_DEFERRED_LOCAL_WRITES));
         }
+        String reason = drainBudget.findRefusalReason(queueNanos, sizeBytes);
+        return reason == null ? checkDeferredReply() : refuseOverload(reason);
+    }
+
+    /** Checks a write whose answer would wait for a lock. */
+    public @Nullable Failure checkDeferredReply() {
         return deferredReplyCount < settings.maxDeferredReplies()
                 ? null
                 : refuseOverload("too many writes wait for locks: deferred_replies=%d, limit=%d"
