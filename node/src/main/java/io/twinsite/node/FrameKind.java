@@ -9,7 +9,8 @@ public enum FrameKind {
     ANNOUNCEMENT(3),
     RPC_REQUEST(4),
     RPC_RESPONSE(5),
-    SPACE_REPORT(6);
+    SPACE_REPORT(6),
+    RUNNING_TIME(9);
 
     private static final FrameKind[] KINDS = values();
 

@@ -5,10 +5,11 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
+import io.twinsite.node.clock.ClockExchange;
+import io.twinsite.node.clock.SiteClock;
 import io.twinsite.node.replication.PartitionChangeSource;
 import io.twinsite.node.replication.PartitionTargetStore;
 import io.twinsite.node.routing.Announcement;
-import io.twinsite.node.routing.ClockMonitor;
 import io.twinsite.node.routing.LeaderAnnouncer;
 import io.twinsite.node.space.SiteSpace;
 import io.twinsite.node.space.SpaceAdmission;
@@ -52,7 +53,8 @@ public final class Shard implements AutoCloseable {
     private final MultiRaft raft;
     private final ShardPersistence persistence;
     private final LeaderAnnouncer announcer;
-    private final ClockMonitor clockMonitor;
+    private final SiteClock siteClock;
+    private final ClockExchange clockExchange;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
     private boolean isDrained;
@@ -65,7 +67,8 @@ public final class Shard implements AutoCloseable {
         ShardTransport transport = environment.transport();
         partitions = new Partition[settings.partitionCount()];
         announcer = new LeaderAnnouncer(settings.self(), clock, transport, environment.leaders());
-        clockMonitor = new ClockMonitor(clock);
+        siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
+        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, environment);
         replicator = new Replicator(
                 site,
                 settings.partitionCount(),
@@ -83,6 +86,7 @@ public final class Shard implements AutoCloseable {
                 environment.dictionaries(),
                 environment.clusterVersion(),
                 replicator::onMutationsCommitted);
+        storeContext.setSiteTime(siteClock);
         raft = new MultiRaft(
                 settings.self().number(),
                 settings.raft(),
@@ -110,6 +114,7 @@ public final class Shard implements AutoCloseable {
     /** Sets the nodes of both sites. */
     public void setMembers(List<NodeId> members) {
         announcer.setMembers(members);
+        clockExchange.setMembers(members);
         siteSpace.setMembers(members);
     }
 
@@ -174,9 +179,9 @@ public final class Shard implements AutoCloseable {
         } else if (kind == FrameKind.ANNOUNCEMENT) {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement);
-            if (isSameSite) {
-                clockMonitor.recordPeerClock(sender.number(), announcement.wallMillis());
-            }
+            siteClock.recordWallClock(sender, announcement.wallMillis());
+        } else if (kind == FrameKind.RUNNING_TIME && isSameSite) {
+            clockExchange.receiveRunningTime(sender, Arrays.copyOf(buffer, length));
         } else {
             throw new MalformedDataException("unexpected frame: kind=%s, sender=%s".formatted(kind, sender));
         }
@@ -196,6 +201,7 @@ public final class Shard implements AutoCloseable {
     }
 
     public void onPeerConnected(NodeId peer) {
+        clockExchange.sendRunningTime(peer);
         announcer.sendAnnouncement(peer);
     }
 
@@ -212,6 +218,7 @@ public final class Shard implements AutoCloseable {
 
     /** Advances timers. Call it every {@link #TICK_INTERVAL_MILLIS}. */
     public void tick() {
+        clockExchange.tick();
         boolean isWithinBound = Math.abs(getClockSkewMillis())
                 <= settings.store().clockSkewBound().toMillis();
         raft.setLeadershipEligible(isWithinBound && !isDrained && siteSpace.getLocalLevel() == SpaceLevel.AVAILABLE);
@@ -262,9 +269,13 @@ public final class Shard implements AutoCloseable {
         return storeContext;
     }
 
-    /** Returns this node's wall clock minus the median of its site. */
+    public SiteClock getSiteClock() {
+        return siteClock;
+    }
+
+    /** See {@link SiteClock#getSkewMillis}. */
     public long getClockSkewMillis() {
-        return clockMonitor.getSkewMillis();
+        return siteClock.getSkewMillis();
     }
 
     @Override

@@ -126,17 +126,6 @@ class PartitionTest {
     }
 
     @Test
-    void delaysLargeForwardClockStep() {
-        long startTimestamp = east.putDocument(KEY, "a").version().timestamp();
-        east.stepWallClocks(Duration.ofDays(365));
-
-        assertThat(east.putDocument(KEY, "b").version().timestamp()).isEqualTo(startTimestamp + 1);
-        east.runFor(Duration.ofSeconds(11));
-        assertThat(east.putDocument(KEY, "c").version().timestamp())
-                .isGreaterThan(startTimestamp + Duration.ofDays(365).toNanos());
-    }
-
-    @Test
     void refusesOversizedBodyAtOnce() {
         var update = new Update.Put(0, new byte[Limits.MAX_BODY_BYTES + 1]);
 

@@ -6,6 +6,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.store.api.RecoveryState;
+import io.twinsite.store.conflict.VerdictFloors;
 import io.twinsite.store.document.DocumentWriter;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.state.HeaderField;
@@ -92,9 +93,9 @@ public final class DocumentMerger {
     // The lost history may have held the conflict record of any write that the vector covers, even one from the future.
     private void raiseVerdictFloor(Mutation entry) {
         if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
-            state.raiseValue(
-                    HeaderField.INBOUND_VERDICT_FLOOR,
-                    entry.vector().getEntry(state.getContext().getSite().getPeer()));
+            var peer = state.getContext().getSite().getPeer();
+            VerdictFloors.raiseFloor(
+                    state, entry.key(), new Version(entry.vector().getEntry(peer), peer));
         }
     }
 

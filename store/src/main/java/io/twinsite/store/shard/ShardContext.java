@@ -10,6 +10,7 @@ import io.twinsite.store.compression.BodyCompressor;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.feed.ChangeRing;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
@@ -19,7 +20,7 @@ public final class ShardContext {
 
     private final Site site;
     private final NodeClock clock;
-    private final GuardedWallClock wallClock;
+    private SiteTime siteTime;
     private final RandomGenerator random;
     private final StoreSettings settings;
     private final ShardStorage storage;
@@ -48,7 +49,7 @@ public final class ShardContext {
             IntConsumer mutationListener) {
         this.site = site;
         this.clock = clock;
-        this.wallClock = new GuardedWallClock(clock);
+        this.siteTime = clock::getWallNanos;
         this.random = random;
         this.settings = settings;
         this.storage = storage;
@@ -65,8 +66,6 @@ public final class ShardContext {
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */
     public void tick() {
-        // Reading the clock starts the delay of a forward step even if the shard is idle.
-        wallClock.getWallNanos();
         admission.startTick();
         timers.runDueTimers();
         backlogBudget.checkIfDue(clock.getMonotonicNanos());
@@ -102,8 +101,24 @@ public final class ShardContext {
         counters.incrementCount(counter);
     }
 
+    /** Replaces the raw wall clock as the source of the running time. Call it before opening a partition. */
+    public void setSiteTime(SiteTime siteTime) {
+        this.siteTime = siteTime;
+    }
+
+    public SiteTime getSiteTime() {
+        return siteTime;
+    }
+
+    /** Returns the timestamp below which tombstones may be purged. */
+    public long getTombstoneCutoffNanos() {
+        long cutoffNanos = siteTime.getPurgeNanos() - TimeUnit.NANOSECONDS.convert(settings.tombstoneRetention());
+        return Math.max(0, Math.min(cutoffNanos, siteTime.getFloorLimitNanos()));
+    }
+
+    /** Returns the running time, which a wrong wall clock does not move. */
     public long getWallNanos() {
-        return wallClock.getWallNanos();
+        return siteTime.getNanos();
     }
 
     public long getWallMillis() {

@@ -20,7 +20,7 @@ public enum HeaderField {
     CONFLICT_COUNT,
     CONFLICTS_LOST,
     CONFLICTS_WON,
-    /** The highest timestamp or CAS of a purged tombstone. */
+    /** The highest timestamp of a purged tombstone. Before cluster version 2, also the highest CAS. */
     PURGE_FLOOR,
     /** The timestamp up to which a purge or a recovery may have erased the verdict on a write of the other site. */
     INBOUND_VERDICT_FLOOR,
@@ -73,5 +73,9 @@ public enum HeaderField {
     /** The timestamp up to which this side retained all its own writes when it last went backward. */
     RETAINED_TIMESTAMP,
     /** The wall time, in milliseconds, at which this side last found that it went backward, or 0. */
-    HISTORY_LOSS_MILLIS
+    HISTORY_LOSS_MILLIS,
+    /** The highest CAS of a purged tombstone. */
+    CAS_FLOOR,
+    /** No version exceeds both this timestamp and {@link #HYBRID_CLOCK}; 0 if no such limit is known. */
+    FUTURE_VERSION_LIMIT
 }

@@ -19,7 +19,9 @@ public enum Table {
     /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
     MERGE_VERSIONS(14),
     /** Inbound sequence to the elided write whose body the other site must keep. */
-    MISSING_BODIES(8);
+    MISSING_BODIES(8),
+    /** Site and document key to the version, far in the future, up to which verdicts may be erased. */
+    KEY_VERDICT_FLOORS(15);
 
     private final int id;
 
