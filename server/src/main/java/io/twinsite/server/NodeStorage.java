@@ -87,6 +87,10 @@ public final class NodeStorage {
         return engine.getDiskBytes();
     }
 
+    public long getWalStallMillis() {
+        return wal.getCommitAgeMillis();
+    }
+
     public long getWalBytes() {
         return wal.getLog().getDiskBytes();
     }

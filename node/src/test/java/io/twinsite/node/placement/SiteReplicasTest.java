@@ -17,9 +17,14 @@ class SiteReplicasTest {
 
     @Test
     void countsFollowerTowardQuorumOnlyAfterItsReplay() {
-        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(2))).containsExactly(0);
-        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(3))).isEmpty();
-        assertThat(createReplicas(false).findPartitionsDependingOn(Set.of(2))).isEmpty();
+        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(2), Set.of()))
+                .containsExactly(0);
+        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(3), Set.of()))
+                .isEmpty();
+        assertThat(createReplicas(false).findPartitionsDependingOn(Set.of(2), Set.of()))
+                .isEmpty();
+        assertThat(createReplicas(false).findPartitionsDependingOn(Set.of(2), /* stalledNodes= */ Set.of(1)))
+                .containsExactly(0);
     }
 
     /** Node 1 leads the only partition, and both followers hold its whole log. */

@@ -94,7 +94,7 @@ final class AlertRules {
     }
 
     private void checkClocks() {
-        if (Math.abs(replication.clockSkewMillis()) > skewBoundMillis) {
+        if (replication.clockSkewMillis() != null && Math.abs(replication.clockSkewMillis()) > skewBoundMillis) {
             addSkewAlert("the other site's clocks differ from this site's", replication.clockSkewMillis());
         }
         for (NodeReport node : site.getNodeReports()) {

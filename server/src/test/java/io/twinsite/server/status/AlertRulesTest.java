@@ -104,9 +104,10 @@ class AlertRulesTest {
     @Test
     void prometheusRulesUseOnlyExportedMetrics() throws IOException {
         String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
-        List<String> exportedNames = NodeMetrics.createSnapshots(createNodeReport()).stream()
-                .map(snapshot -> snapshot.getMetadata().getName())
-                .toList();
+        List<String> exportedNames =
+                NodeMetrics.createSnapshots(createNodeReport(), new NodeHealth(0, List.of())).stream()
+                        .map(snapshot -> snapshot.getMetadata().getName())
+                        .toList();
 
         assertThat(Pattern.compile("(twinsite_\\w+?)(_total)?\\b")
                         .matcher(rules)
