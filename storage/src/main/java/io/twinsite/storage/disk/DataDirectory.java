@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
@@ -187,5 +189,10 @@ public final class DataDirectory implements AutoCloseable {
     private void createDataDirectories() throws IOException {
         Directories.createDirectories(getWalDirectory());
         Directories.createDirectories(getEngineDirectory());
+        for (String name : List.of(CURRENT_DATA, QUARANTINED_DATA)) {
+            if (Files.exists(root.resolve(name))) {
+                Files.setPosixFilePermissions(root.resolve(name), PosixFilePermissions.fromString("rwx------"));
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.twinsite.storage.disk.DataDirectory.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,6 +16,20 @@ class DataDirectoryTest {
 
     @TempDir
     Path root;
+
+    @Test
+    void keepsActivatedVersionAndHidesExistingDataFromOtherUsers() throws IOException {
+        try (var directory = DataDirectory.open(root, IDENTITY)) {
+            directory.activateClusterVersion(2);
+        }
+        Files.setPosixFilePermissions(root.resolve("current"), PosixFilePermissions.fromString("rwxr-xr-x"));
+
+        try (var directory = DataDirectory.open(root, IDENTITY)) {
+            assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(2);
+        }
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("current"))))
+                .isEqualTo("rwx------");
+    }
 
     @Test
     void refusesDirectoryInUseUntilItIsClosed() {
