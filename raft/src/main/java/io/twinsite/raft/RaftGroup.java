@@ -53,6 +53,11 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     @Override
+    public boolean isProofRequired() {
+        return Bootstrap.isProofRequired(replica);
+    }
+
+    @Override
     public long getRecoveryEpoch() {
         return RecoveryEpochs.getEpoch(replica.getTerm());
     }

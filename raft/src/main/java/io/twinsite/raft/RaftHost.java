@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import java.util.List;
+
 /** The owner of a {@link MultiRaft}. Callbacks run on its thread and must not call its mutating methods. */
 public interface RaftHost {
     /**
@@ -13,6 +15,11 @@ public interface RaftHost {
      * {@link StateMachine#onLeadershipAcquired}.
      */
     void onLeaderChanged(int groupId, int leaderId, long term);
+
+    /** Returns the nodes that hold a group or have not denied that. Its empty initial members wait for them. */
+    default List<Integer> findPossibleHolders(int groupId) {
+        return List.of();
+    }
 
     /** Reports a newly committed membership, which need not contain the local node. */
     default void onMembershipChanged(int groupId, Membership membership) {}

@@ -28,6 +28,14 @@ public interface ReplicatedLog {
         return 0;
     }
 
+    /**
+     * Returns whether an empty state machine must prove that it is new before it serves. False for a group that a
+     * release before 0.2.0 started, and that has had no forced recovery.
+     */
+    default boolean isProofRequired() {
+        return false;
+    }
+
     /** Returns an index up to which every entry was already in this replica's log when the process started. */
     default long getRecoveredIndex() {
         return 0;

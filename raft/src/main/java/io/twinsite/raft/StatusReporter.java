@@ -88,6 +88,9 @@ final class StatusReporter {
             return new Diagnosis(BlockedCause.CONFLICTING_HISTORIES, List.of());
         }
         List<Integer> missingNodes = reports.findMissingNodes();
+        if (reports.isGroupEmpty()) {
+            missingNodes = group.replica.shard.host.findPossibleHolders(group.replica.groupId);
+        }
         return new Diagnosis(
                 missingNodes.isEmpty() ? BlockedCause.LOG_INCOMPLETE : BlockedCause.AWAITING_REPORTS, missingNodes);
     }
