@@ -121,7 +121,7 @@ final class DocumentLock {
         var before = services.documents().getMetadata(key);
         long timestampFloor = services.documents().getTimestampFloor(before);
         long timestamp =
-                Math.max(services.partitionClock().issueTimestamp(), timestampFloor + lockRecord.getQueueLength() + 1);
+                Math.max(services.partitionClock().issueTimestamp(), timestampFloor + 1) + lockRecord.getQueueLength();
         var response = services.localWriter().applyWrite(new Request.Write(key, update, Condition.NONE), timestamp);
         if (response instanceof Response.Written written) {
             // An import leaves the version unchanged, and beats no write.
@@ -146,6 +146,17 @@ final class DocumentLock {
             startDrainIfUnlocked();
         }
         return refusal;
+    }
+
+    /** Limits the arrival times of the queued local writes to {@code timestamp}. */
+    void capArrivalTimes(long timestamp) {
+        if (lockRecord.localWriteCount > 0) {
+            var oldCap = lockRecord.arrivalCap;
+            lockRecord.arrivalCap = new ArrivalCap(
+                    lockRecord.tailPosition,
+                    oldCap == null ? timestamp : oldCap.limitTimestamp(lockRecord.headPosition, timestamp));
+            saveRecord();
+        }
     }
 
     /** Answers the waiting clients at the end of the leadership. */
@@ -198,12 +209,17 @@ final class DocumentLock {
 
     private Response landLocalWrite(DeferredWrite.Local local, long position) {
         var holderWrite = lockRecord.holderWrite;
+        var cap = lockRecord.arrivalCap;
+        long arrivalTimestamp =
+                cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
         if (holderWrite == null
                 || position >= holderWrite.endPosition()
                 || !services.localWriter().isBlindWrite(local.write())) {
-            return services.localWriter().applyWrite(local.write(), local.arrivalTimestamp());
+            return services.localWriter().applyWrite(local.write(), arrivalTimestamp);
         }
-        long timestamp = holderWrite.getLoserTimestamp(position, local.arrivalTimestamp());
+        long timestamp = cap == null
+                ? holderWrite.getLoserTimestamp(position, arrivalTimestamp)
+                : holderWrite.getCappedLoserTimestamp(position);
         return services.localWriter().recordLoss(local.write(), timestamp, holderWrite.version(), holderWrite.vector());
     }
 

@@ -32,6 +32,8 @@ public final class LockManager {
         this.services = services;
         this.state = services.state();
         this.replies = services.replies();
+        services.partitionClock()
+                .setReturnListener(timestamp -> locks.values().forEach(lock -> lock.capArrivalTimes(timestamp)));
         if (state.getValue(HeaderField.LOCK_COUNT) > 0 || state.getValue(HeaderField.DEFERRED_COUNT) > 0) {
             loadLocks();
         }

@@ -8,6 +8,7 @@ import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.LockStatus;
 import io.twinsite.store.state.AppliedState;
 import io.twinsite.store.state.Table;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public final class LockRecord {
     @Nullable
     HolderWrite holderWrite;
 
+    @Nullable
+    ArrivalCap arrivalCap;
+
     /** Returns the committed record of {@code key}, or an empty one. */
     public static LockRecord readCommitted(AppliedState state, Key key) {
         byte[] value = state.getTable(Table.LOCKS).getRecord(key.getBytes());
@@ -61,6 +65,7 @@ public final class LockRecord {
             lockRecord.deleteEndPosition = lockRecord.tailPosition;
         }
         lockRecord.holderWrite = reader.hasRemaining() ? HolderWrite.readFrom(reader) : null;
+        lockRecord.arrivalCap = reader.hasRemaining() ? ArrivalCap.readFrom(reader) : null;
         return lockRecord;
     }
 
@@ -80,8 +85,11 @@ public final class LockRecord {
             writer.writeVarLong(queuedBytes);
             writer.writeVarLong(deleteEndPosition);
         }
-        if (holderWrite != null) {
-            holderWrite.writeTo(writer);
+        if (holderWrite != null || arrivalCap != null) {
+            Objects.requireNonNullElse(holderWrite, HolderWrite.NONE).writeTo(writer);
+        }
+        if (arrivalCap != null) {
+            arrivalCap.writeTo(writer);
         }
         return writer.toByteArray();
     }
