@@ -12,7 +12,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Owns the segment files. It prepares the next file in the background, by recycling an obsolete one or by writing
@@ -26,6 +30,9 @@ final class SegmentSet implements Closeable {
     /** A commit may wait for one such write, so it is short. */
     private static final int ZERO_STEP_BYTES = 256 << 10;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSet.class);
+
+    private final ConcurrentSkipListSet<Integer> damagedNumbers = new ConcurrentSkipListSet<>();
     private final Disk disk;
     private final int segmentBytes;
     private final Executor preparationExecutor;
@@ -62,6 +69,26 @@ final class SegmentSet implements Closeable {
         if (segment != null) {
             segment.getPrefetch().evictPages();
         }
+    }
+
+    /** Returns the first open segment from {@code minNumber} on. Thread-safe. */
+    @Nullable
+    WalSegment findSegment(int minNumber) {
+        var entry = segments.ceilingEntry(minNumber);
+        return entry == null ? null : entry.getValue();
+    }
+
+    /** Marks a segment to be retired early. Thread-safe. */
+    void recordDamage(int number) {
+        if (damagedNumbers.add(number)) {
+            LOGGER.warn(
+                    "write-ahead log segment is damaged and will be retired: file={}", WalSegment.getFileName(number));
+        }
+    }
+
+    /** Returns the highest number of a damaged segment that is not retired, or 0. Thread-safe. */
+    int getLastDamagedNumber() {
+        return Objects.requireNonNullElse(damagedNumbers.floor(Integer.MAX_VALUE), 0);
     }
 
     void closeSegment(int number) throws IOException {
@@ -102,6 +129,7 @@ final class SegmentSet implements Closeable {
         byte[] header = new SegmentHeader(firstNumber, previousEndSector).encodeHeader();
         segment.appendCommit(List.of(ByteBuffer.wrap(header)), header.length, writeBuffer);
         segment.getFile().syncData();
+        damagedNumbers.headSet(firstNumber).clear();
         while (segments.firstKey() < firstNumber) {
             closeSegment(segments.firstKey());
         }

@@ -64,7 +64,6 @@ public final class WriteAheadLog implements AutoCloseable {
     /**
      * Recovers the log on {@code disk} for use without background threads.
      *
-     * @throws CorruptionException if a record that may have been acknowledged is damaged or missing
      * @throws StorageException if the disk fails
      */
     public static WriteAheadLog open(Disk disk, WalOptions options) {
@@ -88,6 +87,15 @@ public final class WriteAheadLog implements AutoCloseable {
     /** Returns the approximate size of the retained segments. Thread-safe. */
     public long getDiskBytes() {
         return (long) segments.getSegmentCount() * options.segmentBytes();
+    }
+
+    /** Returns whether a segment with known damage is still in use. Thread-safe. */
+    public boolean hasDamagedSegment() {
+        return segments.getLastDamagedNumber() > 0;
+    }
+
+    public WalScrubber createScrubber() {
+        return new WalScrubber(segments);
     }
 
     /** Returns whether {@link #writeCommit} has work. Thread-safe. */
@@ -119,7 +127,7 @@ public final class WriteAheadLog implements AutoCloseable {
         boolean isRepeatable = true;
         try {
             int requiredSegment = findRequiredSegment();
-            if (isRotationRequired(requiredSegment)) {
+            if (isRotationRequired(requiredSegment) || isRetirementDue()) {
                 segments.completePreparation();
                 isRepeatable = false;
                 activeSegment = segments.startNextSegment(requiredSegment, writeBuffer);
@@ -194,13 +202,35 @@ public final class WriteAheadLog implements AutoCloseable {
         return segment.getPrefetch().isLoading(sectorIndex);
     }
 
+    /** Returns null if the entry is lost, damaged or unreadable. */
+    @Nullable
     WalEntry readEntry(long address, long term) {
+        if (WalAddress.getOffset(address) == WalAddress.LOST_OFFSET) {
+            return null;
+        }
         WalSegment segment = segments.getSegment(WalAddress.getSegmentNumber(address));
         try {
             return segment.readEntry(WalAddress.getOffset(address), term);
-        } catch (IOException exception) {
-            throw new StorageException(describeFailure("read", segment), exception);
+        } catch (IOException | CorruptionException _) {
+            segments.recordDamage(segment.getNumber());
+            return null;
         }
+    }
+
+    /** Returns the segment below which the shards should release all: the surplus ones and the damaged ones. */
+    int getReleaseTarget() {
+        int activeNumber = getActiveSegmentNumber();
+        int retainedNumber = activeNumber - getRetainedSegmentCount() + 1;
+        return hasDamagedSegment()
+                ? Math.max(retainedNumber, Math.min(segments.getLastDamagedNumber() + 1, activeNumber))
+                : retainedNumber;
+    }
+
+    /** Returns whether a rotation would close or retire a damaged segment. */
+    boolean isRetirementDue() {
+        int damagedNumber = segments.getLastDamagedNumber();
+        return damagedNumber > 0
+                && (getActiveSegmentNumber() <= damagedNumber || findRequiredSegment() > damagedNumber);
     }
 
     private void collectBatches() {
