@@ -13,12 +13,16 @@ import io.twinsite.storage.disk.FileVolume;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.wal.WalOptions;
 import io.twinsite.storage.wal.WalService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's open data directory, write-ahead log and engine. Thread-safe. */
 public final class NodeStorage {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+
+    private static final long WAL_SCRUB_STEP_MILLIS = 250;
 
     private final DataDirectory directory;
     private final DiskMonitor diskMonitor;
@@ -44,9 +48,16 @@ public final class NodeStorage {
             wal.close();
             throw e;
         }
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofVirtual().name("scrub-log").factory())
+                .scheduleWithFixedDelay(
+                        wal.getLog().createScrubber()::verifyNextRange,
+                        0,
+                        WAL_SCRUB_STEP_MILLIS,
+                        TimeUnit.MILLISECONDS);
     }
 
-    /** Opens the node's data. Corrupt data is set aside, and the other replicas then rebuild this node. */
+    /** Opens the node's data. A corrupt engine is set aside, and rebuilt from the log or the other replicas. */
     static NodeStorage open(NodeConfig config) {
         var directory = DataDirectory.open(
                 config.dataDirectory(),
@@ -56,7 +67,7 @@ public final class NodeStorage {
             return new NodeStorage(directory, config);
         } catch (CorruptionException e) {
             LOG.error(
-                    "the data is corrupt and will be rebuilt from the other replicas: cause={}, moved_to={}",
+                    "the engine is corrupt and will be rebuilt from the log or the other replicas: cause={}, moved_to={}",
                     e.getMessage(),
                     directory.quarantineData());
             return new NodeStorage(directory, config);

@@ -29,7 +29,7 @@ class SimulationTest {
                         "fault.old_disk",
                         "fault.site_power_loss",
                         "fault.two_empty_disks",
-                        "node.corruption_detected",
+                        "fault.bit_flip",
                         "node.halted_by_disk",
                         "placement.force_recovery",
                         "store.conflicts_lost",

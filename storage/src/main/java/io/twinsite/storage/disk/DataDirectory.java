@@ -108,7 +108,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Atomically replaces the log and the engine, both closed, with empty directories. Only the most recently
+     * Atomically replaces the closed engine with an empty directory. Only the most recently
      * quarantined data is kept.
      *
      * @return the new location of the old data
@@ -117,7 +117,7 @@ public final class DataDirectory implements AutoCloseable {
         Path quarantine = root.resolve(QUARANTINED_DATA);
         try {
             Directories.deleteRecursively(quarantine);
-            Files.move(root.resolve(CURRENT_DATA), quarantine, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(getEngineDirectory(), quarantine, StandardCopyOption.ATOMIC_MOVE);
             createDataDirectories();
             return quarantine;
         } catch (IOException exception) {

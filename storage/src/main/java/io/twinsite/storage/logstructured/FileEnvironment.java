@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.keyvalue.CurrentFile;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.keyvalue.RocksConfiguration;
@@ -39,6 +40,7 @@ final class FileEnvironment implements EngineEnvironment {
 
     @Override
     public KeyValueStore openStore() {
+        CurrentFile.repairFile(directory.resolve("rocksdb"));
         var configuration = new RocksConfiguration(cacheBytes);
         // The persisted index is read only at startup, so it bypasses the block cache.
         configuration

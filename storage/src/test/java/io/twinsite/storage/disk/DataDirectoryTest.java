@@ -60,16 +60,16 @@ class DataDirectoryTest {
     }
 
     @Test
-    void keepsOnlyLatestQuarantinedData() throws IOException {
-        try (var directory = DataDirectory.open(root, IDENTITY)) {
-            Files.writeString(directory.getWalDirectory().resolve("segment"), "first");
-            directory.quarantineData();
-            Files.writeString(directory.getWalDirectory().resolve("segment"), "second");
+    void quarantinesEngineAndKeepsLog(@TempDir Path path) throws IOException {
+        try (var directory = DataDirectory.open(path, new DataDirectory.Identity("cluster", "east-1", 4))) {
+            Path logFile = Files.writeString(directory.getWalDirectory().resolve("file"), "log");
+            for (String text : new String[] {"first", "second"}) {
+                Files.writeString(directory.getEngineDirectory().resolve("file"), text);
 
-            Path quarantine = directory.quarantineData();
-
-            assertThat(quarantine.resolve("wal/segment")).hasContent("second");
-            assertThat(directory.getWalDirectory()).isEmptyDirectory();
+                assertThat(directory.quarantineData().resolve("file")).hasContent(text);
+                assertThat(directory.getEngineDirectory()).isEmptyDirectory();
+                assertThat(logFile).hasContent("log");
+            }
         }
     }
 }
