@@ -126,6 +126,8 @@ final class MemoryFile implements DiskFile, SegmentFile {
     }
 
     MemoryMapping addMapping() {
+        // A process maps a file once, so any other mapping belongs to a process that has exited.
+        mappings.clear();
         mappings.add(new MemoryMapping(disk, this));
         updateMappings();
         return mappings.getLast();
