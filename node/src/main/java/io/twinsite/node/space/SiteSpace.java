@@ -15,6 +15,9 @@ public final class SiteSpace {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPORT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Exceeds the delay of a reported size, which would make growing peers look smaller. */
+    private static final long SIZE_SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private record ReceivedReport(SpaceReport report, long receivedNanos) {}
 
     private final NodeId self;
@@ -24,6 +27,7 @@ public final class SiteSpace {
     private List<NodeId> peers = List.of();
     private SpaceReport localReport = new SpaceReport(SpaceLevel.AVAILABLE, 0);
     private long nextReportNanos;
+    private long largerSinceNanos;
     private boolean hasFullNode;
 
     public SiteSpace(NodeId self, NodeClock clock, ShardTransport transport) {
@@ -84,8 +88,12 @@ public final class SiteSpace {
         return received == null ? SpaceLevel.AVAILABLE : received.report().level();
     }
 
-    /** Returns whether the nodes that still store entries have, on average, smaller replicas than this one. */
+    /** Returns whether the nodes that still store entries have had smaller replicas than this one for some time. */
     boolean hasPeersWithLessData() {
+        return clock.getMonotonicNanos() - largerSinceNanos > SIZE_SETTLE_NANOS;
+    }
+
+    private boolean isLargerThanPeers() {
         return reportsByNode.values().stream()
                         .map(ReceivedReport::report)
                         .filter(report -> !report.level().isAtLeast(SpaceLevel.CRITICAL))
@@ -98,6 +106,9 @@ public final class SiteSpace {
     private void updateSummary() {
         long nowNanos = clock.getMonotonicNanos();
         reportsByNode.values().removeIf(received -> nowNanos - received.receivedNanos() > REPORT_EXPIRY_NANOS);
+        if (!localReport.level().isAtLeast(SpaceLevel.CRITICAL) || !isLargerThanPeers()) {
+            largerSinceNanos = nowNanos;
+        }
         hasFullNode = localReport.level() != SpaceLevel.AVAILABLE
                 || reportsByNode.values().stream()
                         .anyMatch(received -> received.report().level() != SpaceLevel.AVAILABLE);

@@ -6,7 +6,9 @@ import io.twinsite.node.Shard;
 import io.twinsite.node.ShardEnvironment;
 import io.twinsite.node.ShardTransport;
 import io.twinsite.node.routing.LeaderDirectory;
+import io.twinsite.node.space.DiskMonitor;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import io.twinsite.storage.wal.WriteAheadLog;
@@ -30,6 +32,7 @@ public final class NodeProcess {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNode node;
+    private final DiskMonitor diskMonitor;
     private final WriteAheadLog wal;
     private final MemoryEnvironment engineEnvironment;
     private final LogStructuredEngine engine;
@@ -50,6 +53,9 @@ public final class NodeProcess {
         this.node = node;
         this.startNanos = scheduler.getNowNanos();
         var settings = cluster.getSettings();
+        node.getDisks().walDisk().setFreeBytes(node.getVolume()::getUsableBytes);
+        node.getDisks().engine().setFreeBytes(node.getVolume()::getUsableBytes);
+        diskMonitor = new DiskMonitor(node.getVolume(), SimulatedVolume.RESERVE);
         wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.wal());
         engineEnvironment = new MemoryEnvironment(scheduler, node.getDisks().engine());
         engine = new LogStructuredEngine(engineEnvironment, settings.engine(), settings.engineSegmentBytes());
@@ -72,6 +78,7 @@ public final class NodeProcess {
             throw failure;
         }
         shards.forEach(this::scheduleTick);
+        pollDisk();
     }
 
     public long getStartNanos() {
@@ -192,6 +199,13 @@ public final class NodeProcess {
                 }));
     }
 
+    private void pollDisk() {
+        var level = diskMonitor.pollLevel(wal, engine);
+        scheduler.addCoverage("disk." + level.name().toLowerCase(Locale.ROOT), 1);
+        shards.forEach(shard -> shard.setDiskState(level, diskMonitor.getEngineBytes()));
+        scheduler.scheduleAfter(DiskMonitor.POLL_INTERVAL.toNanos(), () -> runStep(this::pollDisk));
+    }
+
     private void scheduleFlush(Shard shard) {
         if (!isFlushScheduled[shard.getIndex()]) {
             isFlushScheduled[shard.getIndex()] = true;
@@ -213,7 +227,16 @@ public final class NodeProcess {
             return;
         }
         isSyncing = true;
+        writeCommit();
+    }
+
+    private void writeCommit() {
         wal.writeCommit();
+        if (wal.isWaitingForSpace()) {
+            scheduler.addCoverage("disk.log_waits", 1);
+            scheduler.scheduleAfter(DiskFull.RETRY_INTERVAL_NANOS, () -> runStep(this::writeCommit));
+            return;
+        }
         scheduler.scheduleWithin(
                 isSyncSlow ? MAX_SLOW_SYNC_DURATION : MAX_SYNC_DURATION, () -> runStep(this::finishCommit));
     }

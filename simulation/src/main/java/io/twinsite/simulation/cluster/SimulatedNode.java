@@ -3,6 +3,7 @@ package io.twinsite.simulation.cluster;
 import io.twinsite.node.NodeId;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class SimulatedNode {
     private final Scheduler scheduler;
     private final NodeId id;
     private final int index;
+    private final SimulatedVolume volume = new SimulatedVolume(this);
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
@@ -37,6 +39,10 @@ public final class SimulatedNode {
 
     int getIndex() {
         return index;
+    }
+
+    public SimulatedVolume getVolume() {
+        return volume;
     }
 
     public NodeDisks getDisks() {
@@ -121,6 +127,8 @@ public final class SimulatedNode {
             process = new NodeProcess(cluster, this);
             cluster.notifyPeers(this, shard -> shard.onPeerConnected(id));
         } catch (StorageException failure) {
+            // A restored disk or a series of crashes can use up the space that is kept for a start.
+            hadDiskFault |= DiskFull.isCauseOf(failure);
             haltProcess(failure);
         }
     }

@@ -6,6 +6,7 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.cluster.SimulatedVolume;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 /** Faults of one node's disk. */
 final class DiskFaults {
     private static final int MAX_OPERATIONS_BEFORE_ERROR = 40;
+    private static final int THRESHOLD_MARGIN_BYTES = 4 << 10;
 
     private final SimulatedCluster cluster;
     private final Backups backups;
@@ -34,7 +36,15 @@ final class DiskFaults {
                 new Fault("bit_flip", node -> loseData(List.of(node), SimulatedNode::flipLogBit)),
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
-                new Fault("full_disk", DiskFaults::fillDisk),
+                new Fault("full_disk", node -> fillDisks(List.of(node))),
+                new Fault(
+                        "full_quorum",
+                        node -> fillDisks(cluster.getNodes(node.getId().site()).stream()
+                                .filter(other -> other != node)
+                                .toList())),
+                new Fault(
+                        "full_site",
+                        node -> fillDisks(cluster.getNodes(node.getId().site()))),
                 new Fault("stalled_flush", node -> toggleEngine(node, MemoryEnvironment::setFlushStalled)),
                 new Fault("slow_reads", node -> toggleEngine(node, MemoryEnvironment::setReadsSlow)));
     }
@@ -103,15 +113,13 @@ final class DiskFaults {
         return () -> disk.failAfterOperations(Long.MAX_VALUE);
     }
 
-    private static Runnable fillDisk(SimulatedNode node) {
-        node.prepareDiskFault();
-        var disk = node.getDisks().walDisk();
-        var engine = node.getDisks().engine();
-        return ProcessFaults.toggleProcess(node, (process, isFull) -> {
-            disk.setCapacityBytes(isFull ? disk.getUsedBytes() : Long.MAX_VALUE);
-            engine.setFull(isFull);
-            process.deliverToAllShards(shard -> shard.getStoreContext().setFreeDiskBytes(isFull ? 0 : Long.MAX_VALUE));
-        });
+    // Another program leaves each disk without a free byte, or just above one of its thresholds.
+    private Runnable fillDisks(List<SimulatedNode> nodes) {
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        var freeSizes = List.of(0L, reserveBytes / 2 + THRESHOLD_MARGIN_BYTES, reserveBytes + THRESHOLD_MARGIN_BYTES);
+        nodes.forEach(
+                node -> node.getVolume().limitCapacity(cluster.getScheduler().pickElement(freeSizes)));
+        return () -> nodes.forEach(node -> node.getVolume().removeLimit());
     }
 
     private static Runnable toggleEngine(SimulatedNode node, BiConsumer<MemoryEnvironment, Boolean> setter) {

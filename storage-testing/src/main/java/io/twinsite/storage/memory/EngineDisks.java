@@ -1,5 +1,6 @@
 package io.twinsite.storage.memory;
 
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What an engine keeps across restarts. {@code store} stands for RocksDB. */
@@ -12,9 +13,10 @@ public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store) {
         return new EngineDisks(segmentDisk.copyAfterPowerLoss(random), store.copyStore());
     }
 
-    /** Makes every commit, and every write that would grow the segment files, fail while {@code isFull}. */
-    public void setFull(boolean isFull) {
-        segmentDisk.setCapacityBytes(isFull ? segmentDisk.getUsedBytes() : Long.MAX_VALUE);
-        store.setFull(isFull);
+    /** Puts the segments and the store on one file system, whose free space {@code freeBytes} returns. */
+    public void setFreeBytes(LongSupplier freeBytes) {
+        segmentDisk.setFreeBytes(freeBytes);
+        segmentDisk.enableWaitingForSpace();
+        store.setFreeBytes(freeBytes);
     }
 }

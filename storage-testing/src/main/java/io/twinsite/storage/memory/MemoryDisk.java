@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A deterministic, single-threaded disk that loses unsynced writes, fills up, fails and flips bits on request. */
@@ -24,8 +25,9 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** The directory as of the last sync, followed by its state after each later change. */
     private final List<SortedMap<String, MemoryFile>> directoryVersions = new ArrayList<>();
 
-    private long capacityBytes = Long.MAX_VALUE;
+    private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private long remainingOperationCount = Long.MAX_VALUE;
+    private boolean waitsForSpace;
     private boolean isNextSyncFailing;
     private boolean isEvictingPages;
     private int deletedFileCount;
@@ -37,7 +39,17 @@ public final class MemoryDisk implements Disk, SegmentDisk {
 
     /** Makes writes fail that would grow the files beyond {@code newCapacityBytes} in total. */
     public void setCapacityBytes(long newCapacityBytes) {
-        capacityBytes = newCapacityBytes;
+        setFreeBytes(() -> newCapacityBytes - getUsedBytes());
+    }
+
+    /** Makes writes fail that would grow the files by more than {@code newFreeBytes} then returns. */
+    public void setFreeBytes(LongSupplier newFreeBytes) {
+        freeBytes = newFreeBytes;
+    }
+
+    /** Makes a write without space wait instead of failing, as a real segment file's does. */
+    void enableWaitingForSpace() {
+        waitsForSpace = true;
     }
 
     /** Makes the next file sync fail and drop that file's unsynced writes. */
@@ -92,6 +104,11 @@ public final class MemoryDisk implements Disk, SegmentDisk {
         int count = deletedFileCount;
         deletedFileCount = 0;
         return count;
+    }
+
+    /** Removes the mappings of a process that exited while it opened its engine. */
+    void removeAllMappings() {
+        files.values().forEach(MemoryFile::removeAllMappings);
     }
 
     public int getMappingCount() {
@@ -168,8 +185,11 @@ public final class MemoryDisk implements Disk, SegmentDisk {
         if (remainingOperationCount-- <= 0) {
             throw new IOException("Input/output error");
         }
-        if (growthBytes > 0 && getUsedBytes() + growthBytes > capacityBytes) {
-            throw new IOException("No space left on device");
+        while (growthBytes > 0 && growthBytes > freeBytes.getAsLong()) {
+            if (!waitsForSpace) {
+                throw new IOException("No space left on device");
+            }
+            waitListener.run();
         }
     }
 

@@ -81,6 +81,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
 
     @Override
     public SegmentDisk openSegmentDisk() {
+        disks.segmentDisk().removeAllMappings();
         disks.segmentDisk().setWaitListener(this::preemptTask);
         return disks.segmentDisk();
     }

@@ -137,6 +137,10 @@ final class MemoryFile implements DiskFile, SegmentFile {
         mappings.remove(mapping);
     }
 
+    void removeAllMappings() {
+        mappings.clear();
+    }
+
     int getMappingCount() {
         return mappings.size();
     }

@@ -1,11 +1,9 @@
 package io.twinsite.storage.memory;
 
 import io.twinsite.storage.CorruptionException;
-import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -14,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +23,11 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
     private Runnable waitListener = () -> {};
-    private boolean isFull;
+    private LongSupplier freeBytes = () -> Long.MAX_VALUE;
 
-    /** Makes every commit fail while {@code isFull}. */
-    public void setFull(boolean isFull) {
-        this.isFull = isFull;
+    /** Makes the commits after the first wait, as RocksDB's do, while {@code newFreeBytes} returns 0. */
+    void setFreeBytes(LongSupplier newFreeBytes) {
+        freeBytes = newFreeBytes;
     }
 
     /** Makes the reads of one random value fail until it is replaced or deleted, if the store holds any. */
@@ -69,8 +68,8 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
         var batch = new DeferredBatch();
         batchWriter.accept(batch);
         waitListener.run();
-        if (isFull) {
-            throw new StorageException("cannot commit a batch", new IOException("No space left on device"));
+        while (freeBytes.getAsLong() == 0 && !values.isEmpty()) {
+            waitListener.run();
         }
         synchronized (this) {
             batch.changes.forEach(Runnable::run);

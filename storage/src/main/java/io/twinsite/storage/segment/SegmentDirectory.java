@@ -1,7 +1,9 @@
 package io.twinsite.storage.segment;
 
 import io.twinsite.files.Directories;
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -33,8 +35,11 @@ public final class SegmentDirectory implements SegmentDisk {
 
     @Override
     public SegmentFile openSegmentFile(String name) throws IOException {
-        return new OpenFile(
-                FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        Path path = directory.resolve(name);
+        if (!Files.exists(path)) {
+            DiskFull.retryWrite(EngineClock.SYSTEM, () -> Files.createFile(path));
+        }
+        return new OpenFile(FileChannel.open(path, StandardOpenOption.WRITE));
     }
 
     @Override
@@ -65,8 +70,9 @@ public final class SegmentDirectory implements SegmentDisk {
 
         @Override
         public void writeBytes(long position, ByteBuffer buffer) throws IOException {
-            for (long nextPosition = position; buffer.hasRemaining(); ) {
-                nextPosition += channel.write(buffer, nextPosition);
+            long basePosition = position - buffer.position();
+            while (buffer.hasRemaining()) {
+                DiskFull.retryWrite(EngineClock.SYSTEM, () -> channel.write(buffer, basePosition + buffer.position()));
             }
         }
 
