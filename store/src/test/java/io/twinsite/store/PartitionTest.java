@@ -18,7 +18,6 @@ import io.twinsite.store.api.Update;
 import io.twinsite.store.shard.AdmissionControl;
 import io.twinsite.store.testing.Reply;
 import io.twinsite.store.testing.TestSite;
-import io.twinsite.store.testing.TestStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -207,18 +206,6 @@ class PartitionTest {
         for (int index = 0; index < AdmissionControl.MAX_ACTIVE_REQUESTS; index++) {
             east.submitRequest(new Request.Get(KEY, true));
         }
-    }
-
-    @Test
-    void refusesOnlyLocalWritesWhenDiskIsFull() {
-        var west = new TestSite(Site.WEST);
-        west.putDocument(KEY, "replicated");
-        east.getContext().setFreeDiskBytes(0);
-
-        TestStream.exchangeMutations(east, west);
-
-        assertThat(east.executeRequest(createPut(KEY, "local")).getErrorCode()).isEqualTo(ErrorCode.DISK_FULL);
-        assertThat(east.getBody(KEY)).isEqualTo("replicated");
     }
 
     @Test

@@ -6,7 +6,7 @@ import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Response.Failure;
 import org.jspecify.annotations.Nullable;
 
-/** Tracks a shard's memory and disk use, and refuses local requests beyond their limits. A check returns null to admit. */
+/** Tracks a shard's memory use, and refuses local requests beyond their limits. A check returns null to admit. */
 public final class AdmissionControl {
     /** Bounds the time for which pipelined reads of large documents occupy the shard. */
     private static final long MAX_READ_BYTES_PER_TICK = 32 << 20;
@@ -22,7 +22,6 @@ public final class AdmissionControl {
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
-    private long freeDiskBytes = Long.MAX_VALUE;
 
     AdmissionControl(StoreSettings settings, ShardStorage storage, StoreCounters counters) {
         this.settings = settings;
@@ -54,10 +53,6 @@ public final class AdmissionControl {
 
     public void addDeferredReplies(int deltaCount) {
         deferredReplyCount += deltaCount;
-    }
-
-    void setFreeDiskBytes(long freeDiskBytes) {
-        this.freeDiskBytes = freeDiskBytes;
     }
 
     public boolean isRequestLimitReached() {
@@ -95,13 +90,6 @@ public final class AdmissionControl {
     }
 
     public @Nullable Failure checkWrite() {
-        if (freeDiskBytes < settings.minFreeDiskBytes()) {
-            counters.incrementCount(StoreCounter.DISK_FULL_REFUSALS);
-            return new Failure(
-                    ErrorCode.DISK_FULL,
-                    "the disk is full: free_disk_bytes=%d, minimum=%d"
-                            .formatted(freeDiskBytes, settings.minFreeDiskBytes()));
-        }
         return storage.isUnderPressure()
                 ? refuseOverload("writes arrive faster than the storage engine flushes them")
                 : checkRead();

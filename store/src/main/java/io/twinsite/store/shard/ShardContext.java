@@ -89,10 +89,6 @@ public final class ShardContext {
         return expectedBytes <= MAX_SCRATCH_BYTES ? scratchWriter : new ByteWriter(Math.toIntExact(expectedBytes));
     }
 
-    public void setFreeDiskBytes(long freeDiskBytes) {
-        admission.setFreeDiskBytes(freeDiskBytes);
-    }
-
     public void notifyMutationsCommitted(int partition) {
         mutationListener.accept(partition);
     }
