@@ -51,8 +51,9 @@ public final class NodePoll<R> {
         nodes.forEach(node -> directCalls.put(node, startCall(node, node)));
         awaitCalls(directCalls, RELAY_DELAY);
 
-        List<NodeId> relays =
-                nodes.stream().filter(collectResults(directCalls)::containsKey).toList();
+        List<NodeId> relays = nodes.stream()
+                .filter(collectResults(directCalls).keySet()::contains)
+                .toList();
         var calls = new HashMap<>(directCalls);
         directCalls.forEach((node, directCall) -> {
             if (!relays.contains(node)) {
