@@ -64,7 +64,7 @@ public final class StatusRoutes {
                         HttpMethod.GET,
                         SDK_BUCKET_PATH,
                         Permission.READ,
-                        _ -> ApiResponse.ofJson(Map.of("nodes", List.of(Map.of("status", "healthy"))))));
+                        _ -> ApiResponse.ofJson(SdkBucketSettings.createJson(services))));
     }
 
     private ApiResponse getStatus(ApiRequest request) {
