@@ -39,8 +39,7 @@ interface ReplicationSummary {
   backlog_count: number;
   writes_per_second: number;
   link_bytes_per_second: number;
-  complete: boolean;
-  clock_skew_millis: number | null;
+  clock_skew_millis: number;
   drain_seconds: number | null;
   disk_budget_seconds: number | null;
 }

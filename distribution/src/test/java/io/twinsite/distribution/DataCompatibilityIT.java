@@ -13,31 +13,24 @@ import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts this build on the data directories of a killed cluster of an earlier release. The script next to the archive wrote them. */
-abstract class DataCompatibilityIT {
+/** Starts this build on the data directories of a killed 0.1.0 cluster. The script next to the archive wrote them. */
+class DataCompatibilityIT {
     private static final int SHIPMENT_COUNT = 200;
     private static final long DOCUMENT_COUNT = SHIPMENT_COUNT + 5;
 
-    private final TestCluster testCluster;
-
-    DataCompatibilityIT(TestCluster testCluster) {
-        this.testCluster = testCluster;
-    }
-
-    static TestCluster createCluster(String release) {
-        return new TestCluster("--partitions=4")
-                .setDataArchive(
-                        Commands.CHECKOUT.resolve("distribution/src/test/data-directories/" + release + ".tar.gz"));
-    }
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--partitions=4")
+            .setDataArchive(Commands.CHECKOUT.resolve("distribution/src/test/data-directories/0.1.0.tar.gz"));
 
     @ParameterizedTest
     @ValueSource(strings = {"east", "west"})
     void readsRawAndCompressedBodies(String site) {
         for (int number = 1; number <= SHIPMENT_COUNT; number++) {
-            assertThat(testCluster.getDocument(site, "shipment-" + number))
+            assertThat(CLUSTER.getDocument(site, "shipment-" + number))
                     .isEqualTo("{\"number\":%d,\"route\":\"%s\"}", number, "Rotterdam Chicago ".repeat(450));
         }
     }
@@ -45,7 +38,7 @@ abstract class DataCompatibilityIT {
     @ParameterizedTest
     @ValueSource(strings = {"east", "west"})
     void readsFlagsAttributesAndTombstone(String site) {
-        var response = testCluster.getClient(site).fetchResponse(ApiRequest.get(ApiPaths.DOCUMENT, "attributed"));
+        var response = CLUSTER.getClient(site).fetchResponse(ApiRequest.get(ApiPaths.DOCUMENT, "attributed"));
         var attributes = getMetadata(site, "attributed").attributes();
 
         assertThat(response.headers().firstValue(ApiHeaders.DOCUMENT_FLAGS)).contains("7");
@@ -56,9 +49,8 @@ abstract class DataCompatibilityIT {
 
     @Test
     void readsConflictRecord() {
-        var explanation = testCluster
-                .getClient("west")
-                .fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, "conflicted"), Explanation.class);
+        var explanation =
+                CLUSTER.getClient("west").fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, "conflicted"), Explanation.class);
 
         assertThat(explanation.conflicts())
                 .extracting(conflict ->
@@ -68,26 +60,26 @@ abstract class DataCompatibilityIT {
 
     @Test
     void shipsFlushedAndUnflushedBacklog() {
-        testCluster.waitForDocument("west", "backlog", "flushed-backlog");
-        testCluster.waitForDocument("west", "unflushed", "wal-only");
+        CLUSTER.waitForDocument("west", "backlog", "flushed-backlog");
+        CLUSTER.waitForDocument("west", "unflushed", "wal-only");
     }
 
     @Test
     void landsQueuedWritesAndConvergesWithoutRebuildingAnyNode() {
-        testCluster.waitForDocument("east", "locked", "queued-local");
+        CLUSTER.waitForDocument("east", "locked", "queued-local");
 
-        testCluster.assertSitesIdentical();
+        CLUSTER.assertSitesIdentical();
         assertThat(getMetadata("west", "locked").vector().east()).isPositive();
-        assertThat(testCluster.getStatus().sites())
+        assertThat(CLUSTER.getStatus().sites())
                 .extracting(SiteStatus::documentCount)
                 .containsOnly(DOCUMENT_COUNT);
-        var cluster = testCluster.getLocalCluster();
+        var cluster = CLUSTER.getLocalCluster();
         assertThat(cluster.getNodeNames())
                 .allSatisfy(name -> assertThat(cluster.getDataDirectory(name).resolve("quarantine"))
                         .doesNotExist());
     }
 
-    private MetadataJson getMetadata(String site, String key) {
-        return testCluster.getClient(site).fetchJson(ApiRequest.get(ApiPaths.METADATA, key), MetadataJson.class);
+    private static MetadataJson getMetadata(String site, String key) {
+        return CLUSTER.getClient(site).fetchJson(ApiRequest.get(ApiPaths.METADATA, key), MetadataJson.class);
     }
 }

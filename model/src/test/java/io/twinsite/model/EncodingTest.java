@@ -43,7 +43,6 @@ class EncodingTest {
                 false,
                 bodyState,
                 CONTENT,
-                ConflictRecord.Reason.RECOVERY,
                 VERSION,
                 VECTOR);
 

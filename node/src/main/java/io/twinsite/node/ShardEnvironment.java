@@ -1,6 +1,5 @@
 package io.twinsite.node;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
@@ -20,5 +19,4 @@ public record ShardEnvironment(
         StorageEngine engine,
         DictionaryRegistry dictionaries,
         ShardTransport transport,
-        LeaderDirectory leaders,
-        ClusterVersion clusterVersion) {}
+        LeaderDirectory leaders) {}

@@ -55,9 +55,9 @@ final class WalLogStore implements RaftLogStore {
     }
 
     @Override
-    public @Nullable LogEntry readEntry(int groupId, long index) {
+    public LogEntry readEntry(int groupId, long index) {
         WalEntry entry = log.readEntry(groupId, index);
-        return entry == null ? null : new LogEntry(entry.term(), entry.type(), entry.payload());
+        return new LogEntry(entry.term(), entry.type(), entry.payload());
     }
 
     @Override
@@ -78,15 +78,5 @@ final class WalLogStore implements RaftLogStore {
     @Override
     public long submitBatch() {
         return log.submitBatch();
-    }
-
-    @Override
-    public long getLastLostIndex(int groupId) {
-        return log.getLastLostIndex(groupId);
-    }
-
-    @Override
-    public boolean isLogEndUncertain(int groupId) {
-        return log.isLogEndUncertain(groupId);
     }
 }

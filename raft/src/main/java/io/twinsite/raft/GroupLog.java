@@ -25,8 +25,6 @@ final class GroupLog {
     private long lastTerm;
     private long durableIndex;
     private long recoveredIndex;
-    private long lostIndex;
-    private long unreadableIndex;
     private long truncationCount;
     private boolean hasUnwatchedEntries;
 
@@ -43,8 +41,6 @@ final class GroupLog {
         lastTerm = store.getTerm(groupId, lastIndex);
         durableIndex = lastIndex;
         recoveredIndex = lastIndex;
-        lostIndex = store.getLastLostIndex(groupId);
-        unreadableIndex = lostIndex;
         evictedIndex = lastIndex;
     }
 
@@ -71,16 +67,6 @@ final class GroupLog {
 
     long getRecoveredIndex() {
         return recoveredIndex;
-    }
-
-    /** See {@link RaftLogStore#getLastLostIndex}. */
-    long getLostIndex() {
-        return lostIndex;
-    }
-
-    /** Returns an index after which no entry is known to be damaged. */
-    long getUnreadableIndex() {
-        return unreadableIndex;
     }
 
     LogPosition getLastPosition() {
@@ -128,7 +114,7 @@ final class GroupLog {
         return tryReadEntry(index, shard.readBackBytes);
     }
 
-    /** Returns null if the entry is not cached, and is damaged, is still loading or {@code readBackBytes} is spent. */
+    /** Returns null if the entry is not cached, and is still loading or {@code readBackBytes} is spent. */
     @Nullable
     LogEntry tryReadEntry(long index, Budget readBackBytes) {
         if (isCached(index)) {
@@ -138,10 +124,6 @@ final class GroupLog {
             return null;
         }
         LogEntry entry = store.readEntry(groupId, index);
-        if (entry == null) {
-            unreadableIndex = Math.max(unreadableIndex, index);
-            return null;
-        }
         readBackBytes.acquire(getReadBackBytes(entry.payload()));
         return entry;
     }
@@ -228,8 +210,6 @@ final class GroupLog {
         evictedIndex = Math.min(evictedIndex, index);
         durableIndex = Math.min(durableIndex, index);
         recoveredIndex = Math.min(recoveredIndex, index);
-        lostIndex = Math.min(lostIndex, index);
-        unreadableIndex = Math.min(unreadableIndex, index);
         truncationCount++;
     }
 

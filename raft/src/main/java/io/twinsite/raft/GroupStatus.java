@@ -1,7 +1,6 @@
 package io.twinsite.raft;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of its group.
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *     leader is still rebuilding it, or it is replaying its log
  * @param awaitedNodes the nodes whose return or answer would resolve {@code blockedCause}
  * @param followers the other replicas, on the leader only
- * @param damage why this replica needs a snapshot from an intact one, or null
  */
 public record GroupStatus(
         int groupId,
@@ -30,8 +28,7 @@ public record GroupStatus(
         boolean isRecovering,
         BlockedCause blockedCause,
         List<Integer> awaitedNodes,
-        List<FollowerStatus> followers,
-        @Nullable String damage) {
+        List<FollowerStatus> followers) {
 
     public boolean hasData() {
         return lastIndex > 0 || appliedIndex > 0;
@@ -57,9 +54,7 @@ public record GroupStatus(
         CONFLICTING_HISTORIES("some replicas have disks from before the partition was started again from empty disks;"
                 + " put the current disks back or run `cluster recover`"),
         MAJORITY_LOST("a majority of the replicas lost their data, and the rest may lack acknowledged writes;"
-                + " put a lost disk back or run `cluster recover`"),
-        DATA_DAMAGED(
-                "this replica is damaged, and no intact replica leads; start every node and keep every data directory");
+                + " put a lost disk back or run `cluster recover`");
 
         private final String description;
 

@@ -89,8 +89,7 @@ final class Recovery {
                 new Report(
                         replica.log.getLastPosition(),
                         memberships,
-                        // The others must not wait for a log that this replica cannot supply.
-                        replica.lacksEntry() ? DiskState.UNINITIALIZED : replica.getDiskState(),
+                        replica.getDiskState(),
                         isRecovering,
                         isAuthoritative.getAsBoolean()));
     }
@@ -133,8 +132,7 @@ final class Recovery {
         MembershipHistory memberships = replica.getMemberships();
         return memberships.isKnown()
                 && Bootstrap.selectFirstLeader(memberships.getLatest()) == shard.nodeId
-                && reports.isGroupEmpty()
-                && shard.host.findPossibleHolders(replica.groupId).isEmpty();
+                && reports.isGroupEmpty();
     }
 
     /** Returns whether this replica has nothing to lose, or evidence that its history cannot elect a leader. */

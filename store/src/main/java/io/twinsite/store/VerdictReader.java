@@ -8,7 +8,6 @@ import io.twinsite.store.api.PartitionQueries;
 import io.twinsite.store.api.RecoveryState;
 import io.twinsite.store.api.Verdict;
 import io.twinsite.store.conflict.ConflictReader;
-import io.twinsite.store.conflict.VerdictFloors;
 import io.twinsite.store.lock.LockRecord;
 import io.twinsite.store.state.AppliedState;
 import io.twinsite.store.state.HeaderField;
@@ -36,7 +35,7 @@ final class VerdictReader {
         if (state.getStorage().getAppliedIndex() == 0 || !isResolved(key, version, sourceSequence)) {
             return Verdict.PENDING;
         }
-        return isVerdictErased(key, version) ? Verdict.UNKNOWN : Verdict.APPLIED;
+        return isVerdictErased(key, version, HeaderField.INBOUND_VERDICT_FLOOR) ? Verdict.UNKNOWN : Verdict.APPLIED;
     }
 
     /** See {@link PartitionQueries#findLocalVerdict}. */
@@ -47,7 +46,7 @@ final class VerdictReader {
         if (!mayHaveIssued(key, version)) {
             return Verdict.NOT_ISSUED;
         }
-        return isVerdictErased(key, version) ? Verdict.UNKNOWN : Verdict.PENDING;
+        return isVerdictErased(key, version, HeaderField.LOCAL_VERDICT_FLOOR) ? Verdict.UNKNOWN : Verdict.PENDING;
     }
 
     /** See {@link PartitionQueries#isVersionRetained}. */
@@ -56,11 +55,11 @@ final class VerdictReader {
                 || state.getChangeFeed().containsVersion(key, version);
     }
 
-    private boolean isVerdictErased(Key key, Version version) {
+    private boolean isVerdictErased(Key key, Version version, HeaderField floor) {
         // The floors are final only when the merge has ended.
         boolean isRecovering = RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE))
                 .hasLostHistory();
-        return (isRecovering || VerdictFloors.isBelowFloor(state, key, version))
+        return (isRecovering || version.timestamp() <= header.getValue(floor))
                 && !getMetadata(key).version().equals(version);
     }
 

@@ -12,7 +12,6 @@ import io.twinsite.store.api.Condition;
 import io.twinsite.store.backlog.MissingBodies;
 import io.twinsite.store.replication.InboundStream;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +22,8 @@ public final class PartitionTargetStore implements TargetStore {
 
     private final InboundStream stream;
     private final MissingBodies missingBodies;
-    private final BooleanSupplier hasDiskSpace;
 
-    public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace) {
-        this.hasDiskSpace = hasDiskSpace;
+    public PartitionTargetStore(Partition partition) {
         this.stream = partition.getInboundStream();
         this.missingBodies = stream.getMissingBodies();
     }
@@ -38,9 +35,7 @@ public final class PartitionTargetStore implements TargetStore {
 
     @Override
     public boolean isClosing() {
-        // Mutations that waited for space would block their link, and with it the acknowledgements that trim the
-        // backlog.
-        return !hasDiskSpace.getAsBoolean() || stream.isTransferringLeadership();
+        return stream.isTransferringLeadership();
     }
 
     @Override

@@ -147,8 +147,7 @@ final class PlacementPlannerTest {
                             false,
                             BlockedCause.NONE,
                             List.of(),
-                            List.of(),
-                            null));
+                            List.of()));
         }
         return PlacementPlanner.planOrders(new SiteReplicas(PARTITION_COUNT, statusesByNode), nodes);
     }

@@ -87,7 +87,6 @@ final class RecoveryPlannerTest {
                 true,
                 cause,
                 List.of(),
-                List.of(),
-                null);
+                List.of());
     }
 }

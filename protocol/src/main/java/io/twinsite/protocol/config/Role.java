@@ -3,7 +3,7 @@ package io.twinsite.protocol.config;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** What a user may do. Each role includes those below it. */
+/** What a user may do. Every role may read. */
 public enum Role {
     /** Everything, including purge, restore, rewind and recovery. */
     ADMIN,
@@ -11,10 +11,7 @@ public enum Role {
     APPLICATION,
     /** Changes only local attributes. */
     IMPORTER,
-    /** Reads documents, conflicts and the change feed. */
-    READ_ONLY,
-    /** Reads status and metrics. */
-    MONITOR;
+    READ_ONLY;
 
     @JsonValue
     public String getName() {

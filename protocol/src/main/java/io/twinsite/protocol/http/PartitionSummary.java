@@ -17,10 +17,4 @@ public record PartitionSummary(
         long backlogCount,
         long deferredWriteCount,
         long conflictCount,
-        long documentCount)
-        implements PartialReport {
-    @Override
-    public boolean isLowerBound(String propertyName) {
-        return leader == null;
-    }
-}
+        long documentCount) {}

@@ -49,11 +49,7 @@ public final class PayloadEncoder {
                 open.offer().writeTo(messages);
             }
             case Message.Opened opened -> {
-                writeType(
-                        opened.position().hasReverseSequence()
-                                ? WireFormat.OPENED_WITH_REVERSE_SEQUENCE
-                                : WireFormat.OPENED,
-                        opened.partition());
+                writeType(WireFormat.OPENED, opened.partition());
                 messages.writeLong(opened.nonce());
                 opened.position().writeTo(messages);
             }

@@ -10,9 +10,7 @@ import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,11 +42,9 @@ public final class MembershipService {
         drain = new LeadershipDrain(services.shards());
     }
 
-    /** {@code stalledNodes} returns the nodes of this site that cannot sync. */
-    public List<Route> getRoutes(Supplier<Set<Integer>> stalledNodes) {
+    public List<Route> getRoutes() {
         return Stream.concat(
-                        new MemberRoutes(services, registry, exchange, control, coordinator, stalledNodes)
-                                .getRoutes().stream(),
+                        new MemberRoutes(services, registry, exchange, control, coordinator).getRoutes().stream(),
                         new RecoveryRoutes(services, control).getRoutes().stream())
                 .toList();
     }

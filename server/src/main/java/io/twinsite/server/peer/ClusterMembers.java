@@ -28,13 +28,7 @@ public final class ClusterMembers {
     }
 
     public List<NodeId> getNodeIds(Site site) {
-        return getNodeIds(List.of(site));
-    }
-
-    public List<NodeId> getNodeIds(List<Site> sites) {
-        return membersById.keySet().stream()
-                .filter(id -> sites.contains(id.site()))
-                .toList();
+        return membersById.keySet().stream().filter(id -> id.site() == site).toList();
     }
 
     public List<Member> getMembers(Site site) {

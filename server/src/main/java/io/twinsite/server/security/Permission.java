@@ -2,9 +2,7 @@ package io.twinsite.server.security;
 
 /** A class of operations that a role may perform. */
 public enum Permission {
-    /** Reading status and metrics. */
-    MONITOR,
-    /** Reading documents, conflicts and the change feed. */
+    /** Reading documents, conflicts, the change feed and status. */
     READ,
     /** Changing the local attributes of an existing document. */
     IMPORT,

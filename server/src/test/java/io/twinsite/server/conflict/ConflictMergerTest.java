@@ -32,7 +32,6 @@ class ConflictMergerTest {
             false,
             ConflictRecord.BodyState.PRESENT,
             Content.EMPTY,
-            ConflictRecord.Reason.RECOVERY,
             Version.NONE,
             VersionVector.EMPTY);
 

@@ -1,27 +1,24 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.EngineClock;
+import java.util.concurrent.locks.LockSupport;
 
 /** Cuts a background thread's work into slices so short that a request can wait for one without harm. */
 final class DutyCycle {
     private static final long SLICE_NANOS = 200_000;
 
-    private final EngineClock clock;
     private final long pauseNanos;
-    private long sliceStartNanos;
+    private long sliceStartNanos = System.nanoTime();
 
     /** {@code workFraction} is positive; from 1 on, the thread never pauses. */
-    DutyCycle(EngineClock clock, double workFraction) {
-        this.clock = clock;
-        sliceStartNanos = clock.getNanos();
+    DutyCycle(double workFraction) {
         pauseNanos = (long) (SLICE_NANOS * (1 / workFraction - 1));
     }
 
     /** Call it often, and without holding a lock. */
     void pauseIfDue() {
-        if (clock.getNanos() - sliceStartNanos >= SLICE_NANOS) {
-            clock.pause(pauseNanos);
-            sliceStartNanos = clock.getNanos();
+        if (System.nanoTime() - sliceStartNanos >= SLICE_NANOS) {
+            LockSupport.parkNanos(pauseNanos);
+            sliceStartNanos = System.nanoTime();
         }
     }
 }

@@ -9,10 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's background loop: compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
-final class GarbageCollector {
+final class GarbageCollector implements Runnable {
     private static final double TARGET_SPACE_AMPLIFICATION = 1.5;
     /** Compaction gets a larger share of a CPU as the excess garbage grows, and all of it from this size on. */
     private static final int UNTHROTTLED_EXCESS_SEGMENT_COUNT = 32;
@@ -34,6 +35,7 @@ final class GarbageCollector {
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
     private int residencyCursor;
+    private volatile boolean isStopped;
     private volatile @Nullable Throwable failure;
 
     private record Candidate(Segment segment, long liveBytes, int age) {
@@ -58,14 +60,19 @@ final class GarbageCollector {
         this.segmentBytes = segmentBytes;
     }
 
-    /** Returns the nanoseconds to wait before the next round. Does nothing after a failure. */
-    long runRound() {
+    @Override
+    public void run() {
         try {
-            return failure == null ? collectGarbage() : IDLE_NANOS;
+            while (!isStopped) {
+                LockSupport.parkNanos(runRound());
+            }
         } catch (RuntimeException | Error exception) {
             failure = exception;
-            return IDLE_NANOS;
         }
+    }
+
+    void requestStop() {
+        isStopped = true;
     }
 
     void throwIfFailed() {
@@ -75,8 +82,9 @@ final class GarbageCollector {
         }
     }
 
-    private long collectGarbage() {
-        long startNanos = segments.getClock().getNanos();
+    /** Returns the nanoseconds to wait before the next round. */
+    private long runRound() {
+        long startNanos = System.nanoTime();
         List<Segment> sealed =
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
         refreshResidency(sealed);
@@ -108,7 +116,7 @@ final class GarbageCollector {
         if (epochs.isReclaimable(epochByEmptySegment.computeIfAbsent(segment, _ -> epochs.startEpoch()))) {
             epochByEmptySegment.remove(segment);
             sorter.removeSegment(segment);
-            segments.retireSegment(segment, segments.getClock().getNanos());
+            segments.retireSegment(segment, System.nanoTime());
         }
     }
 

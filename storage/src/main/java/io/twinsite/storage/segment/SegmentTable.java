@@ -1,11 +1,12 @@
 package io.twinsite.storage.segment;
 
+import io.twinsite.files.Directories;
 import io.twinsite.storage.CorruptionException;
-import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -15,51 +16,39 @@ import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.regex.Pattern;
 
 /** The segments of an engine by ID. The ID of a retired segment is reused, with its file or after its deletion. Thread-safe. */
 public final class SegmentTable implements AutoCloseable {
     private static final String FILE_SUFFIX = ".segment";
     private static final int ID_DIGIT_COUNT = 6;
 
-    private final SegmentDisk disk;
-    private final EngineClock clock;
+    private final Path directory;
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final BitSet usedIds = new BitSet();
-    private final SpareFiles spareFiles;
+    private final SpareFiles spareFiles = new SpareFiles();
     private final int recoveredIdLimit;
 
-    public SegmentTable(Path directory) {
-        this(new SegmentDirectory(directory), EngineClock.SYSTEM);
-    }
-
     /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
-    public SegmentTable(SegmentDisk disk, EngineClock clock) {
-        this.disk = disk;
-        this.clock = clock;
-        this.spareFiles = new SpareFiles(disk, clock);
+    public SegmentTable(Path directory) {
+        this.directory = directory.toAbsolutePath();
         try {
-            for (String name : disk.listFiles()) {
-                if (name.matches("[0-9]".repeat(ID_DIGIT_COUNT) + Pattern.quote(FILE_SUFFIX))) {
-                    recoverFile(name);
+            Directories.createDirectories(this.directory);
+            try (var paths = Files.newDirectoryStream(directory, "[0-9]".repeat(ID_DIGIT_COUNT) + FILE_SUFFIX)) {
+                for (Path path : paths) {
+                    recoverFile(path);
                 }
             }
         } catch (IOException exception) {
-            throw new StorageException("cannot open segments: directory=" + disk.describeFile(""), exception);
+            throw new StorageException("cannot open segments: directory=" + directory, exception);
         }
         recoveredIdLimit = usedIds.length();
-    }
-
-    public EngineClock getClock() {
-        return clock;
     }
 
     public Segment getSegment(long location) {
         Segment segment = segmentsById.get(Location.getSegmentId(location));
         if (segment == null) {
-            throw new CorruptionException(
-                    "segment is missing: file=" + disk.describeFile(getFileName(Location.getSegmentId(location))));
+            throw new CorruptionException("segment is missing: file=" + getPath(Location.getSegmentId(location)));
         }
         return segment;
     }
@@ -87,8 +76,7 @@ public final class SegmentTable implements AutoCloseable {
             segmentsById.set(segment.getId(), null);
             segmentsByAge.remove(segment);
         }
-        spareFiles.addFile(
-                new SpareFile(segment.getId(), getFileName(segment.getId()), segment.getFileBytes(), nowNanos));
+        spareFiles.addFile(new SpareFile(segment.getId(), getPath(segment.getId()), segment.getFileBytes(), nowNanos));
     }
 
     /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
@@ -140,28 +128,24 @@ public final class SegmentTable implements AutoCloseable {
         listSegments().forEach(Segment::closeFile);
     }
 
-    private void recoverFile(String name) throws IOException {
-        boolean isEmpty;
-        try (var file = disk.openSegmentFile(name)) {
-            isEmpty = file.getSizeBytes() == 0;
-        }
-        if (isEmpty) {
-            disk.deleteFile(name);
+    private void recoverFile(Path path) throws IOException {
+        if (Files.size(path) == 0) {
+            Files.delete(path);
         } else {
-            addSegment(Integer.parseInt(name.replace(FILE_SUFFIX, "")), MemorySegment.NULL)
+            addSegment(Integer.parseInt(path.getFileName().toString().replace(FILE_SUFFIX, "")), MemorySegment.NULL)
                     .seal();
         }
     }
 
     private Segment addSegment(int id, MemorySegment buffer) {
-        var segment = new Segment(id, getFileName(id), disk, clock, buffer);
+        var segment = new Segment(id, getPath(id), buffer);
         segmentsById.set(id, segment);
         segmentsByAge.add(segment);
         usedIds.set(id);
         return segment;
     }
 
-    private static String getFileName(int id) {
-        return String.format(Locale.ROOT, "%0" + ID_DIGIT_COUNT + "d%s", id, FILE_SUFFIX);
+    private Path getPath(int id) {
+        return directory.resolve(String.format(Locale.ROOT, "%0" + ID_DIGIT_COUNT + "d%s", id, FILE_SUFFIX));
     }
 }

@@ -73,7 +73,9 @@ final class ConflictPurge implements BatchTask.Job {
         boolean isLocalWrite =
                 conflict.loserVersion().site() == state.getContext().getSite();
         state.addValue(HeaderField.LOCAL_CONFLICT_COUNT, isLocalWrite ? -1 : 0);
-        VerdictFloors.raiseFloor(state, conflict.key(), conflict.loserVersion());
+        state.raiseValue(
+                isLocalWrite ? HeaderField.LOCAL_VERDICT_FLOOR : HeaderField.INBOUND_VERDICT_FLOOR,
+                conflict.loserVersion().timestamp());
         return true;
     }
 

@@ -91,8 +91,7 @@ public final class LocalWriter {
         return Failures.ofLostToHolder(key, version);
     }
 
-    /** Returns null if {@code condition} is true of {@code current}. */
-    public static @Nullable Failure checkCondition(Key key, Condition condition, DocumentMetadata current) {
+    private static @Nullable Failure checkCondition(Key key, Condition condition, DocumentMetadata current) {
         return switch (condition.kind()) {
             case NONE -> null;
             case ABSENT -> current.deleted() ? null : Failures.ofExists(key);

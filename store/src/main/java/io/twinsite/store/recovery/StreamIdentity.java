@@ -38,15 +38,11 @@ public final class StreamIdentity {
     }
 
     public StreamOffer getOffer() {
-        boolean needsReverseSequence =
-                getStreamId() == StreamOffer.INITIAL_STREAM_ID && FirstHandshake.isAwaited(state);
         return new StreamOffer(
                 getStreamId(),
                 state.getValue(HeaderField.VERIFIED_STREAM_ID),
                 branchId,
-                needsReverseSequence
-                        ? StreamOffer.REVERSE_SEQUENCE_REQUEST
-                        : state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
+                state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
                 state.getValue(HeaderField.TRIMMED_SEQUENCE));
     }
 
@@ -77,16 +73,6 @@ public final class StreamIdentity {
         if (state.getValue(HeaderField.BRANCH_ID) != branchId) {
             state.setValue(HeaderField.BRANCH_ID, branchId);
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
-        }
-    }
-
-    /**
-     * Logs a first branch that has sent nothing, in place of the {@link FirstHandshake}. A target that has received
-     * anything is on another branch, so the loss is still detected when the link returns.
-     */
-    public void logEmptyBranch() {
-        if (state.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
-            state.setValue(HeaderField.BRANCH_ID, branchId ^ 1);
         }
     }
 

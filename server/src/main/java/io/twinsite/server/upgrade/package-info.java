@@ -1,2 +1,0 @@
-/** Negotiates the cluster version during a rolling upgrade. */
-package io.twinsite.server.upgrade;
