@@ -12,6 +12,7 @@
     <module>files</module>
     <module>raft</module>
     <module>storage</module>
+    <module>storage-testing</module>
     <module>store</module>
     <module>replicator</module>
     <module>node</module>

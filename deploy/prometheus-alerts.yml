@@ -10,6 +10,20 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: docs/runbook.md#node_unreachable
 
+      - alert: TwinsitePeerUnreachable
+        expr: twinsite_disconnected_peers > on (site) group_left min by (site) (twinsite_disconnected_peers)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} cannot reach nodes that others of its site can."
+          runbook: docs/runbook.md#peer_unreachable
+      - alert: TwinsiteDiskStalled
+        expr: twinsite_disk_stall_seconds >= 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.node }} does not complete a sync."
+          runbook: docs/runbook.md#disk_stalled
       - alert: TwinsiteSiteUnreachable
         expr: absent(twinsite_replicas{site="east"}) or absent(twinsite_replicas{site="west"})
         for: 1m
@@ -96,6 +110,21 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is {{ $value | humanizePercentage }} free."
           runbook: docs/runbook.md#disk_low
+
+      - alert: TwinsiteDiskFilling
+        expr: twinsite_disk_time_until_full_seconds > 0 and twinsite_disk_time_until_full_seconds < 86400
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} will be full in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#disk_low
+
+      - alert: TwinsiteDiskFull
+        expr: twinsite_disk_time_until_full_seconds == 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full."
+          runbook: docs/runbook.md#disk_full
 
       - alert: TwinsiteOverloaded
         expr: rate(twinsite_store_overload_refusals_total[5m]) > 0

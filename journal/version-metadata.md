@@ -32,10 +32,4 @@ for each of eleven shortcuts. These concern the metadata:
 | No purge floor | A document re-created on a slow clock gets a lower version than its purged tombstone. |
 | A purge marker that leaves the sender's vector entry | The vectors differ when a write races the purge. |
 
-## A clock that is a year ahead
-
-A hybrid clock never goes backward, so a single local write stamped a year ahead would let that partition win every
-conflict for a year. Handing over leadership is too late on its own, because comparing clocks takes a round of heartbeats.
-`GuardedWallClock` compares the wall clock with the monotonic clock on every reading, and ignores a forward step of more
-than an hour for 10 s. Smaller steps take effect at once; their damage ends within the hour. It cannot help a node that
-starts with a wrong clock.
+Wrong clocks have [their own entry](clocks.md).

@@ -87,6 +87,35 @@ describe("Node.js SDK", () => {
     );
   });
 
+  test("describes the bucket, and rejects every other management call", async () => {
+    const bucket = cluster.bucket("shipments");
+    const settings = await cluster.buckets().getBucket("shipments");
+    const managers = [
+      ...[cluster.buckets(), cluster.users(), cluster.queryIndexes(), cluster.searchIndexes()],
+      ...[cluster.analyticsIndexes(), cluster.eventingFunctions(), bucket.collections(), bucket.viewIndexes()],
+    ];
+    /** @type {(manager: any, name: string, argument: unknown) => Promise<string>} */
+    const callMethod = async (manager, name, argument) => {
+      // Each method's last two parameters are its options and a callback.
+      await manager[name](...Array(Math.max(0, manager[name].length - 2)).fill(argument), { timeout: 2000 });
+      return name;
+    };
+
+    const results = await Promise.allSettled(
+      managers.flatMap((manager) =>
+        Object.getOwnPropertyNames(Object.getPrototypeOf(manager))
+          .filter((name) => name !== "constructor" && name !== "getBucket" && !name.startsWith("_"))
+          .flatMap((name) => ["shipments", settings].map((argument) => callMethod(manager, name, argument))),
+      ),
+    );
+
+    assert.equal(settings.name, "shipments");
+    assert.deepEqual(
+      results.filter(({ status }) => status === "fulfilled"),
+      [],
+    );
+  });
+
   test("refuses unsupported requests without effect", async () => {
     const { key, cas } = await createDocument();
     const namedCollection = cluster.bucket("shipments").collection("other");

@@ -214,7 +214,7 @@ paths:
         - $ref: "#/components/parameters/Origin"
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
-        - $ref: "#/components/parameters/ConflictScope"
+        - $ref: "#/components/parameters/PurgeScope"
       responses:
         "200":
           description: The purge is complete.
@@ -272,7 +272,7 @@ paths:
     get:
       operationId: getStatus
       summary: Show health, alerts, lag and backlog
-      x-permission: read
+      x-permission: monitor
       parameters:
         - $ref: "#/components/parameters/StatusScope"
       responses:
@@ -285,7 +285,7 @@ paths:
     get:
       operationId: listPartitions
       summary: Show every partition of the reachable sites
-      x-permission: read
+      x-permission: monitor
       parameters:
         - $ref: "#/components/parameters/StatusScope"
       responses:
@@ -496,7 +496,7 @@ paths:
     get:
       operationId: getMetrics
       summary: Read this node's Prometheus metrics
-      x-permission: read
+      x-permission: monitor
       responses:
         "200": { description: The text exposition format., content: { text/plain: {} } }
   /health:
@@ -572,7 +572,8 @@ components:
       description: Inclusive bound on the detection time; an RFC 3339 time, or an age such as 15m.
       schema: { type: string }
     Until: { name: until, in: query, description: "Exclusive bound, in the formats of since.", schema: { type: string } }
-    ConflictScope: { name: scope, in: query, schema: { enum: [site, all], default: site } }
+    ConflictScope: { name: scope, in: query, schema: { enum: [all, site], default: all } }
+    PurgeScope: { name: scope, in: query, schema: { enum: [site, all], default: site } }
     StatusScope: { name: scope, in: query, schema: { enum: [all, site], default: all } }
 
   responses:
@@ -594,6 +595,8 @@ components:
           enum:
             - site_unreachable
             - node_unreachable
+            - peer_unreachable
+            - disk_stalled
             - partition_leaderless
             - partition_blocked
             - replica_recovering
@@ -605,6 +608,7 @@ components:
             - clock_skew
             - backlog_budget
             - disk_low
+            - disk_full
         site: { type: string }
         message: { type: string }
     Change:
@@ -658,6 +662,10 @@ components:
         key: { type: string }
         lost_at: { type: string }
         detected_at: { type: string }
+        reason:
+          type: string
+          enum: [other_site, lock_holder, recovery]
+          description: With `recovery`, a merge dropped the write, which may have been applied earlier.
         loser: { $ref: "#/components/schemas/Loser" }
         winner: { $ref: "#/components/schemas/Winner" }
     Loser:
@@ -719,16 +727,16 @@ components:
         name: { type: string }
         reachable: { type: boolean }
         version: { type: string }
-        uptime_millis: { type: integer, format: int64 }
-        leader_count: { type: integer }
-        replica_count: { type: integer }
-        recovering_replica_count: { type: integer }
-        process_cpu_millis: { type: integer, format: int64 }
-        heap_used_bytes: { type: integer, format: int64 }
-        disk_free_bytes: { type: integer, format: int64 }
-        disk_total_bytes: { type: integer, format: int64 }
-        link_sent_bytes: { type: integer, format: int64 }
-        link_received_bytes: { type: integer, format: int64 }
+        uptime_millis: { type: [integer, "null"], format: int64 }
+        leader_count: { type: [integer, "null"] }
+        replica_count: { type: [integer, "null"] }
+        recovering_replica_count: { type: [integer, "null"] }
+        process_cpu_millis: { type: [integer, "null"], format: int64 }
+        heap_used_bytes: { type: [integer, "null"], format: int64 }
+        disk_free_bytes: { type: [integer, "null"], format: int64 }
+        disk_total_bytes: { type: [integer, "null"], format: int64 }
+        link_sent_bytes: { type: [integer, "null"], format: int64 }
+        link_received_bytes: { type: [integer, "null"], format: int64 }
     SiteList:
       type: object
       properties:
@@ -759,11 +767,11 @@ components:
         partition: { type: integer }
         leader: { type: [string, "null"] }
         problem: { type: [string, "null"] }
-        lag_millis: { type: integer, format: int64 }
-        backlog_count: { type: integer, format: int64 }
-        deferred_write_count: { type: integer, format: int64 }
-        conflict_count: { type: integer, format: int64 }
-        document_count: { type: integer, format: int64 }
+        lag_millis: { type: [integer, "null"], format: int64 }
+        backlog_count: { type: [integer, "null"], format: int64 }
+        deferred_write_count: { type: [integer, "null"], format: int64 }
+        conflict_count: { type: [integer, "null"], format: int64 }
+        document_count: { type: [integer, "null"], format: int64 }
     Problem:
       type: object
       properties:
@@ -855,14 +863,15 @@ components:
       type: object
       properties:
         link_state: { enum: [connected, throttled, paused, stalled, unknown] }
-        lag_millis: { type: integer, format: int64 }
-        backlog_count: { type: integer, format: int64 }
-        backlog_bytes: { type: integer, format: int64 }
-        writes_per_second: { type: number }
-        acknowledged_per_second: { type: number }
-        link_bytes_per_second: { type: number }
-        limit_bits_per_second: { type: integer, format: int64 }
-        clock_skew_millis: { type: integer, format: int64 }
+        complete: { type: boolean, description: "If false, the site's figures are lower bounds, or null if unknown." }
+        lag_millis: { type: [integer, "null"], format: int64 }
+        backlog_count: { type: [integer, "null"], format: int64 }
+        backlog_bytes: { type: [integer, "null"], format: int64 }
+        writes_per_second: { type: [number, "null"] }
+        acknowledged_per_second: { type: [number, "null"] }
+        link_bytes_per_second: { type: [number, "null"] }
+        limit_bits_per_second: { type: [integer, "null"], format: int64 }
+        clock_skew_millis: { type: [integer, "null"], format: int64 }
         drain_seconds: { type: [integer, "null"], format: int64 }
         disk_budget_seconds: { type: [integer, "null"], format: int64 }
     SiteStatus:
@@ -872,10 +881,10 @@ components:
         reachable: { type: boolean }
         partition_count: { type: integer }
         serving_partition_count: { type: integer }
-        document_count: { type: integer, format: int64 }
-        lock_count: { type: integer, format: int64 }
-        deferred_write_count: { type: integer, format: int64 }
-        conflict_count: { type: integer, format: int64 }
+        document_count: { type: [integer, "null"], format: int64 }
+        lock_count: { type: [integer, "null"], format: int64 }
+        deferred_write_count: { type: [integer, "null"], format: int64 }
+        conflict_count: { type: [integer, "null"], format: int64 }
         replication: { $ref: "#/components/schemas/ReplicationSummary" }
         worst_partitions: { type: array, items: { $ref: "#/components/schemas/PartitionSummary" } }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }

@@ -39,7 +39,8 @@ interface ReplicationSummary {
   backlog_count: number;
   writes_per_second: number;
   link_bytes_per_second: number;
-  clock_skew_millis: number;
+  complete: boolean;
+  clock_skew_millis: number | null;
   drain_seconds: number | null;
   disk_budget_seconds: number | null;
 }

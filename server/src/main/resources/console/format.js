@@ -32,6 +32,16 @@ export function formatCount(count) {
   return COMPACT_FORMAT.format(count);
 }
 
+/**
+ * Formats a figure of `site`, which is a lower bound unless the leader of every partition answered.
+ * @param {SiteStatus} site
+ * @param {number | null} value
+ * @param {(value: number) => string} formatValue
+ */
+export function formatFigure(site, value, formatValue = formatCount) {
+  return value === null ? "unknown" : `${site.replication.complete ? "" : "≥ "}${formatValue(value)}`;
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   return formatQuantity(byteCount, BYTE_UNITS);

@@ -7,6 +7,8 @@ import { renderPlots } from "./plots.js";
 import { renderSites } from "./sites.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
+// A node waits up to 2 s for the others before it answers.
+const STALE_TIMEOUT_MILLIS = 3000;
 
 /**
  * @param {string} label
@@ -19,7 +21,14 @@ function renderHealth(label, alertMessages) {
   renderMessages("alerts", alertMessages);
 }
 
+/** @param {unknown} cause */
+function renderStale(cause) {
+  renderHealth("disconnected", [`The figures below are stale. ${cause}`]);
+  document.body.classList.add("stale");
+}
+
 async function pollStatus() {
+  const staleTimer = setTimeout(renderStale, STALE_TIMEOUT_MILLIS, "The node does not answer.");
   try {
     /** @type {[ClusterStatus, {partitions: PartitionSummary[]}]} */
     const [status, { partitions }] = await Promise.all([fetchJson("/v1/status"), fetchJson("/v1/status/partitions")]);
@@ -33,9 +42,9 @@ async function pollStatus() {
     getElement("reported-by").textContent = `Reported by ${status.reported_by} at ${formatTime(Date.now())} UTC`;
     document.body.classList.remove("stale");
   } catch (error) {
-    renderHealth("disconnected", [`The status request failed, so the figures below are stale. ${error}`]);
-    document.body.classList.add("stale");
+    renderStale(error);
   }
+  clearTimeout(staleTimer);
   setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
 }
 

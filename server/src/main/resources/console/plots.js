@@ -1,5 +1,5 @@
 import { createElement, createSvgElement, getElement } from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatFigure } from "./format.js";
 
 /**
  * @typedef {object} Plot
@@ -57,7 +57,7 @@ function createAxes(plot, maximum, windowMillis) {
 }
 
 /**
- * Returns the SVG path of one site's samples, with a gap wherever the site was unreachable.
+ * Returns the SVG path of one site's samples, with a gap wherever its figures were incomplete.
  * @param {Plot} plot
  * @param {number} siteIndex
  * @param {number} maximum
@@ -68,7 +68,7 @@ function computePath(plot, siteIndex, maximum, windowMillis) {
   let path = "";
   let isContinuous = false;
   for (const { timeMillis, streams } of samples) {
-    const isKnown = streams[siteIndex].link_state !== "unknown";
+    const isKnown = streams[siteIndex].complete;
     if (isKnown) {
       const x = AREA.right - ((endMillis - timeMillis) / windowMillis) * (AREA.right - AREA.left);
       const y = AREA.bottom - (streams[siteIndex][plot.field] / maximum) * (AREA.bottom - AREA.top);
@@ -90,7 +90,10 @@ function createPlotCard(plot, sites, windowMillis) {
   );
   const currentValues = sites
     .filter((site) => site.reachable)
-    .map((site) => createElement("span", site.name, `${site.name} ${plot.formatValue(site.replication[plot.field])}`));
+    .map((site) => {
+      const figure = formatFigure(site, site.replication[plot.field], plot.formatValue);
+      return createElement("span", site.name, `${site.name} ${figure}`);
+    });
   const paths = sites.map((site, index) =>
     createSvgElement("path", { class: site.name, d: computePath(plot, index, maximum, windowMillis) }),
   );

@@ -1,5 +1,5 @@
 import { createElement, createRow, getElement } from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { formatBytes, formatDuration, formatFigure } from "./format.js";
 
 const LINK_STATE_CLASSES = {
   connected: "ok",
@@ -52,10 +52,10 @@ function createSiteCard(site) {
     );
   }
   const statistics = createStatistics({
-    Documents: formatCount(site.document_count),
-    Locks: formatCount(site.lock_count),
-    "Deferred writes": formatCount(site.deferred_write_count),
-    Conflicts: formatCount(site.conflict_count),
+    Documents: formatFigure(site, site.document_count),
+    Locks: formatFigure(site, site.lock_count),
+    "Deferred writes": formatFigure(site, site.deferred_write_count),
+    Conflicts: formatFigure(site, site.conflict_count),
   });
   const table = createElement(
     "table",
@@ -84,8 +84,8 @@ function createStreamSummary(source, target) {
     createElement("span", `badge ${LINK_STATE_CLASSES[stream.link_state]}`, stream.link_state),
   );
   const statistics = createStatistics({
-    Lag: formatDuration(stream.lag_millis),
-    Backlog: formatCount(stream.backlog_count),
+    Lag: formatFigure(source, stream.lag_millis, formatDuration),
+    Backlog: formatFigure(source, stream.backlog_count),
     "Drains in": stream.drain_seconds === 0 ? "caught up" : formatEstimate(stream.drain_seconds),
     "Disk budget in": formatEstimate(stream.disk_budget_seconds),
   });
@@ -94,13 +94,14 @@ function createStreamSummary(source, target) {
 
 /** @param {SiteStatus[]} sites */
 export function renderSites([east, west]) {
-  const skewMillis = Math.abs((east.reachable ? east : west).replication.clock_skew_millis);
+  const skewMillis = east.replication.clock_skew_millis ?? west.replication.clock_skew_millis;
+  const skew = skewMillis === null ? "unknown" : formatDuration(Math.abs(skewMillis));
   const link = createElement(
     "section",
     "card",
     ...createStreamSummary(east, west),
     ...createStreamSummary(west, east),
-    createElement("p", "muted", `Clock skew between the sites: ${formatDuration(skewMillis)}`),
+    createElement("p", "muted", `Clock skew between the sites: ${skew}`),
   );
   getElement("sites").replaceChildren(createSiteCard(east), link, createSiteCard(west));
 }

@@ -13,24 +13,31 @@ import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts this build on the data directories of a killed 0.1.0 cluster. The script next to the archive wrote them. */
-class DataCompatibilityIT {
+/** Starts this build on the data directories of a killed cluster of an earlier release. The script next to the archive wrote them. */
+abstract class DataCompatibilityIT {
     private static final int SHIPMENT_COUNT = 200;
     private static final long DOCUMENT_COUNT = SHIPMENT_COUNT + 5;
 
-    @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--partitions=4")
-            .setDataArchive(Commands.CHECKOUT.resolve("distribution/src/test/data-directories/0.1.0.tar.gz"));
+    private final TestCluster testCluster;
+
+    DataCompatibilityIT(TestCluster testCluster) {
+        this.testCluster = testCluster;
+    }
+
+    static TestCluster createCluster(String release) {
+        return new TestCluster("--partitions=4")
+                .setDataArchive(
+                        Commands.CHECKOUT.resolve("distribution/src/test/data-directories/" + release + ".tar.gz"));
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"east", "west"})
     void readsRawAndCompressedBodies(String site) {
         for (int number = 1; number <= SHIPMENT_COUNT; number++) {
-            assertThat(CLUSTER.getDocument(site, "shipment-" + number))
+            assertThat(testCluster.getDocument(site, "shipment-" + number))
                     .isEqualTo("{\"number\":%d,\"route\":\"%s\"}", number, "Rotterdam Chicago ".repeat(450));
         }
     }
@@ -38,7 +45,7 @@ class DataCompatibilityIT {
     @ParameterizedTest
     @ValueSource(strings = {"east", "west"})
     void readsFlagsAttributesAndTombstone(String site) {
-        var response = CLUSTER.getClient(site).fetchResponse(ApiRequest.get(ApiPaths.DOCUMENT, "attributed"));
+        var response = testCluster.getClient(site).fetchResponse(ApiRequest.get(ApiPaths.DOCUMENT, "attributed"));
         var attributes = getMetadata(site, "attributed").attributes();
 
         assertThat(response.headers().firstValue(ApiHeaders.DOCUMENT_FLAGS)).contains("7");
@@ -49,8 +56,9 @@ class DataCompatibilityIT {
 
     @Test
     void readsConflictRecord() {
-        var explanation =
-                CLUSTER.getClient("west").fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, "conflicted"), Explanation.class);
+        var explanation = testCluster
+                .getClient("west")
+                .fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, "conflicted"), Explanation.class);
 
         assertThat(explanation.conflicts())
                 .extracting(conflict ->
@@ -60,26 +68,26 @@ class DataCompatibilityIT {
 
     @Test
     void shipsFlushedAndUnflushedBacklog() {
-        CLUSTER.waitForDocument("west", "backlog", "flushed-backlog");
-        CLUSTER.waitForDocument("west", "unflushed", "wal-only");
+        testCluster.waitForDocument("west", "backlog", "flushed-backlog");
+        testCluster.waitForDocument("west", "unflushed", "wal-only");
     }
 
     @Test
     void landsQueuedWritesAndConvergesWithoutRebuildingAnyNode() {
-        CLUSTER.waitForDocument("east", "locked", "queued-local");
+        testCluster.waitForDocument("east", "locked", "queued-local");
 
-        CLUSTER.assertSitesIdentical();
+        testCluster.assertSitesIdentical();
         assertThat(getMetadata("west", "locked").vector().east()).isPositive();
-        assertThat(CLUSTER.getStatus().sites())
+        assertThat(testCluster.getStatus().sites())
                 .extracting(SiteStatus::documentCount)
                 .containsOnly(DOCUMENT_COUNT);
-        var cluster = CLUSTER.getLocalCluster();
+        var cluster = testCluster.getLocalCluster();
         assertThat(cluster.getNodeNames())
                 .allSatisfy(name -> assertThat(cluster.getDataDirectory(name).resolve("quarantine"))
                         .doesNotExist());
     }
 
-    private static MetadataJson getMetadata(String site, String key) {
-        return CLUSTER.getClient(site).fetchJson(ApiRequest.get(ApiPaths.METADATA, key), MetadataJson.class);
+    private MetadataJson getMetadata(String site, String key) {
+        return testCluster.getClient(site).fetchJson(ApiRequest.get(ApiPaths.METADATA, key), MetadataJson.class);
     }
 }

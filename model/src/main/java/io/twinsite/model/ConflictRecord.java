@@ -6,6 +6,8 @@ package io.twinsite.model;
  * @param lostAt the site that rejected the write, which holds the only record
  * @param detectedMillis that site's wall time at the rejection
  * @param loserContent {@link Content#EMPTY} for a delete, or unless {@code bodyState} is {@code PRESENT}
+ * @param reason why the write lost
+ * @param winnerVersion {@link Version#NONE} if the winner is a delete whose tombstone was purged
  */
 public record ConflictRecord(
         Key key,
@@ -16,8 +18,21 @@ public record ConflictRecord(
         boolean loserDeleted,
         BodyState bodyState,
         Content loserContent,
+        Reason reason,
         Version winnerVersion,
         VersionVector winnerVector) {
+    /** Marks {@link Reason#RECOVERY} in the encoded body state, from {@link ClusterVersion#V2}. */
+    private static final int RECOVERY_FLAG = 0x80;
+
+    /** Why a write lost. */
+    public enum Reason {
+        /** A concurrent write at the other site has a higher version (rule 3). */
+        OTHER_SITE,
+        /** The write waited behind a lock whose holder then wrote (rule 5). */
+        LOCK_HOLDER,
+        /** A merge dropped the write, which may have been applied earlier (rule 10). */
+        RECOVERY
+    }
 
     /** Whether the record holds the loser's body (rule 9), with its stable code in disk and wire formats. */
     public enum BodyState {
@@ -42,15 +57,24 @@ public record ConflictRecord(
     }
 
     public static ConflictRecord readFrom(ByteReader reader) {
+        var key = Key.readFrom(reader);
+        var lostAt = Site.fromId(reader.readByte());
+        long detectedMillis = reader.readVarLong();
+        var loserVersion = Version.readFrom(reader);
+        var loserVector = VersionVector.readFrom(reader);
+        boolean loserDeleted = reader.readBoolean();
+        int stateCode = reader.readByte();
+        var ordinaryReason = loserVersion.site() == lostAt ? Reason.LOCK_HOLDER : Reason.OTHER_SITE;
         return new ConflictRecord(
-                Key.readFrom(reader),
-                Site.fromId(reader.readByte()),
-                reader.readVarLong(),
-                Version.readFrom(reader),
-                VersionVector.readFrom(reader),
-                reader.readBoolean(),
-                BodyState.fromCode(reader.readByte()),
+                key,
+                lostAt,
+                detectedMillis,
+                loserVersion,
+                loserVector,
+                loserDeleted,
+                BodyState.fromCode(stateCode & ~RECOVERY_FLAG),
                 Content.readFrom(reader),
+                (stateCode & RECOVERY_FLAG) == 0 ? ordinaryReason : Reason.RECOVERY,
                 Version.readFrom(reader),
                 VersionVector.readFrom(reader));
     }
@@ -62,7 +86,7 @@ public record ConflictRecord(
         loserVersion.writeTo(writer);
         loserVector.writeTo(writer);
         writer.writeBoolean(loserDeleted);
-        writer.writeByte(bodyState.code);
+        writer.writeByte(bodyState.code | (reason == Reason.RECOVERY ? RECOVERY_FLAG : 0));
         loserContent.writeTo(writer);
         winnerVersion.writeTo(writer);
         winnerVector.writeTo(writer);
@@ -78,6 +102,7 @@ public record ConflictRecord(
                 loserDeleted,
                 newBodyState,
                 newContent,
+                reason,
                 winnerVersion,
                 winnerVector);
     }

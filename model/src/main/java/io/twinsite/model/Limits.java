@@ -8,5 +8,8 @@ public final class Limits {
     public static final int MAX_LOCK_MILLIS = 30_000;
     public static final int MAX_DEFERRED_LOCAL_WRITES = 100_000;
 
+    /** Lock tokens start here. A CAS would need 2^57 writes after {@link HybridClock}'s latest time to reach them. */
+    public static final long MIN_LOCK_TOKEN = 0x7F00_0000_0000_0000L;
+
     private Limits() {}
 }

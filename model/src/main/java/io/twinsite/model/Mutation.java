@@ -13,6 +13,9 @@ package io.twinsite.model;
  */
 public record Mutation(
         long sequence, Kind kind, Key key, Version version, VersionVector vector, Content content, long createdMillis) {
+    /** The sequence of a dictionary that a session sends ahead of the log. From {@link ClusterVersion#V2}. */
+    public static final long NO_SEQUENCE = 0;
+
     private static final int METADATA_BYTES = 40;
 
     /** The operation, with its stable code in disk and wire formats. */
@@ -31,7 +34,11 @@ public record Mutation(
         /** Starts or ends a full-state merge; only the partition state machine interprets its content. */
         MERGE_CONTROL(8),
         /** A compression dictionary, sent before the first body that needs it. */
-        DICTIONARY(9);
+        DICTIONARY(9),
+        /** A version that a write of the receiver replaced during a merge. From {@link ClusterVersion#V2}. */
+        DISPLACED_DOCUMENT(10),
+        /** As {@link #DISPLACED_DOCUMENT}, for a delete. */
+        DISPLACED_TOMBSTONE(11);
 
         private static final Kind[] KINDS = values();
 
@@ -60,7 +67,11 @@ public record Mutation(
         }
 
         public boolean isTombstone() {
-            return this == DELETE || this == MERGE_TOMBSTONE;
+            return this == DELETE || this == MERGE_TOMBSTONE || this == DISPLACED_TOMBSTONE;
+        }
+
+        public boolean isDisplaced() {
+            return this == DISPLACED_DOCUMENT || this == DISPLACED_TOMBSTONE;
         }
 
         public boolean isBodyOmitted() {

@@ -43,6 +43,7 @@ class EncodingTest {
                 false,
                 bodyState,
                 CONTENT,
+                ConflictRecord.Reason.RECOVERY,
                 VERSION,
                 VECTOR);
 

@@ -8,7 +8,9 @@ public enum FrameKind {
     STREAM(2),
     ANNOUNCEMENT(3),
     RPC_REQUEST(4),
-    RPC_RESPONSE(5);
+    RPC_RESPONSE(5),
+    SPACE_REPORT(6),
+    RUNNING_TIME(9);
 
     private static final FrameKind[] KINDS = values();
 

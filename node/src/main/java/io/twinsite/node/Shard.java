@@ -1,14 +1,20 @@
 package io.twinsite.node;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
+import io.twinsite.node.clock.ClockExchange;
+import io.twinsite.node.clock.SiteClock;
 import io.twinsite.node.replication.PartitionChangeSource;
 import io.twinsite.node.replication.PartitionTargetStore;
 import io.twinsite.node.routing.Announcement;
-import io.twinsite.node.routing.ClockMonitor;
 import io.twinsite.node.routing.LeaderAnnouncer;
+import io.twinsite.node.space.SiteSpace;
+import io.twinsite.node.space.SpaceAdmission;
+import io.twinsite.node.space.SpaceLevel;
+import io.twinsite.node.space.SpaceReport;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.raft.RaftHost;
@@ -22,6 +28,7 @@ import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.shard.ShardContext;
+import io.twinsite.store.shard.StoreCounter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +53,10 @@ public final class Shard implements AutoCloseable {
     private final MultiRaft raft;
     private final ShardPersistence persistence;
     private final LeaderAnnouncer announcer;
-    private final ClockMonitor clockMonitor;
+    private final SiteClock siteClock;
+    private final ClockExchange clockExchange;
+    private final SiteSpace siteSpace;
+    private final SpaceAdmission spaceAdmission;
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -57,7 +67,8 @@ public final class Shard implements AutoCloseable {
         ShardTransport transport = environment.transport();
         partitions = new Partition[settings.partitionCount()];
         announcer = new LeaderAnnouncer(settings.self(), clock, transport, environment.leaders());
-        clockMonitor = new ClockMonitor(clock);
+        siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
+        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, environment);
         replicator = new Replicator(
                 site,
                 settings.partitionCount(),
@@ -73,7 +84,9 @@ public final class Shard implements AutoCloseable {
                 settings.store(),
                 environment.engine().getShard(shardIndex),
                 environment.dictionaries(),
+                environment.clusterVersion(),
                 replicator::onMutationsCommitted);
+        storeContext.setSiteTime(siteClock);
         raft = new MultiRaft(
                 settings.self().number(),
                 settings.raft(),
@@ -83,6 +96,8 @@ public final class Shard implements AutoCloseable {
                 (node, buffer, length) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, buffer, length),
                 new PartitionHost());
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
+        siteSpace = new SiteSpace(settings.self(), clock, transport);
+        spaceAdmission = new SpaceAdmission(siteSpace, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
@@ -99,6 +114,8 @@ public final class Shard implements AutoCloseable {
     /** Sets the nodes of both sites. */
     public void setMembers(List<NodeId> members) {
         announcer.setMembers(members);
+        clockExchange.setMembers(members);
+        siteSpace.setMembers(members);
     }
 
     /**
@@ -129,7 +146,8 @@ public final class Shard implements AutoCloseable {
 
     /** Executes a request for a key of this shard. {@code callback} runs once; for a refusal, during this call. */
     public void submitRequest(Request request, Consumer<Response> callback) {
-        Partition partition = partitions[request.key().getPartition(partitions.length)];
+        int partitionIndex = request.key().getPartition(partitions.length);
+        Partition partition = partitions[partitionIndex];
         if (partition == null) {
             callback.accept(Replies.NOT_LEADER);
         } else if (persistence.getPendingWalBytes() > ShardPersistence.MAX_PENDING_WAL_BYTES) {
@@ -137,6 +155,9 @@ public final class Shard implements AutoCloseable {
                     ErrorCode.OVERLOADED,
                     "the write-ahead log is behind: pending_bytes=%d, limit=%d"
                             .formatted(persistence.getPendingWalBytes(), ShardPersistence.MAX_PENDING_WAL_BYTES)));
+        } else if (partition.isAcceptingRequests() && !spaceAdmission.canAdmitRequest(partitionIndex, request)) {
+            storeContext.countEvent(StoreCounter.DISK_FULL_REFUSALS);
+            callback.accept(spaceAdmission.createRefusal(partitionIndex));
         } else {
             partition.submit(request, callback);
         }
@@ -153,12 +174,14 @@ public final class Shard implements AutoCloseable {
             raft.receive(sender.number(), buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
             replicator.receive(sender.number(), buffer, 0, length);
+        } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
+            siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement);
-            if (isSameSite) {
-                clockMonitor.recordPeerClock(sender.number(), announcement.wallMillis());
-            }
+            siteClock.recordWallClock(sender, announcement.wallMillis());
+        } else if (kind == FrameKind.RUNNING_TIME && isSameSite) {
+            clockExchange.receiveRunningTime(sender, Arrays.copyOf(buffer, length));
         } else {
             throw new MalformedDataException("unexpected frame: kind=%s, sender=%s".formatted(kind, sender));
         }
@@ -169,7 +192,16 @@ public final class Shard implements AutoCloseable {
         this.isDrained = isDrained;
     }
 
+    /** Sets the state of the node's disk. While that is full, the shard hands its leaderships to nodes that have room. */
+    public void setDiskState(SpaceLevel level, long engineBytes) {
+        long replicaCount = getPartitions().stream()
+                .filter(partition -> partition.getAppliedIndex() > 0)
+                .count();
+        siteSpace.setLocalReport(new SpaceReport(level, engineBytes / Math.max(1, replicaCount)));
+    }
+
     public void onPeerConnected(NodeId peer) {
+        clockExchange.sendRunningTime(peer);
         announcer.sendAnnouncement(peer);
     }
 
@@ -186,14 +218,18 @@ public final class Shard implements AutoCloseable {
 
     /** Advances timers. Call it every {@link #TICK_INTERVAL_MILLIS}. */
     public void tick() {
+        clockExchange.tick();
         boolean isWithinBound = Math.abs(getClockSkewMillis())
                 <= settings.store().clockSkewBound().toMillis();
-        raft.setLeadershipEligible(isWithinBound && !isDrained);
+        raft.setLeadershipEligible(isWithinBound && !isDrained && siteSpace.getLocalLevel() == SpaceLevel.AVAILABLE);
         persistence.tick(clock.getMonotonicNanos());
         raft.tick();
         storeContext.tick();
         replicator.tick();
         announcer.tick();
+        if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
+            siteSpace.sendReportIfDue();
+        }
     }
 
     /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
@@ -233,9 +269,13 @@ public final class Shard implements AutoCloseable {
         return storeContext;
     }
 
-    /** Returns this node's wall clock minus the median of its site. */
+    public SiteClock getSiteClock() {
+        return siteClock;
+    }
+
+    /** See {@link SiteClock#getSkewMillis}. */
     public long getClockSkewMillis() {
-        return clockMonitor.getSkewMillis();
+        return siteClock.getSkewMillis();
     }
 
     @Override
@@ -253,13 +293,25 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public boolean canStoreEntries(int groupId, boolean isCatchUp) {
+            return spaceAdmission.canStoreEntries(groupId, isCatchUp);
+        }
+
+        @Override
+        public boolean canImportSnapshot(int groupId) {
+            return !storeContext.getStorage().isNearPressure() && canStoreEntries(groupId, true);
+        }
+
+        @Override
         public void onLeaderChanged(int groupId, int leaderId, long term) {
             announcer.recordLeader(groupId, leaderId, term);
             replicator.stopPartition(groupId);
             Partition partition = partitions[groupId];
             if (partition != null && partition.isLeader()) {
                 replicator.startPartition(
-                        groupId, new PartitionChangeSource(partition), new PartitionTargetStore(partition));
+                        groupId,
+                        new PartitionChangeSource(partition),
+                        new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
             }
         }
     }

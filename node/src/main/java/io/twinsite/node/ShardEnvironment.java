@@ -1,5 +1,6 @@
 package io.twinsite.node;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
@@ -19,4 +20,5 @@ public record ShardEnvironment(
         StorageEngine engine,
         DictionaryRegistry dictionaries,
         ShardTransport transport,
-        LeaderDirectory leaders) {}
+        LeaderDirectory leaders,
+        ClusterVersion clusterVersion) {}

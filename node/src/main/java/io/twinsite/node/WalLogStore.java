@@ -55,9 +55,9 @@ final class WalLogStore implements RaftLogStore {
     }
 
     @Override
-    public LogEntry readEntry(int groupId, long index) {
+    public @Nullable LogEntry readEntry(int groupId, long index) {
         WalEntry entry = log.readEntry(groupId, index);
-        return new LogEntry(entry.term(), entry.type(), entry.payload());
+        return entry == null ? null : new LogEntry(entry.term(), entry.type(), entry.payload());
     }
 
     @Override
@@ -78,5 +78,15 @@ final class WalLogStore implements RaftLogStore {
     @Override
     public long submitBatch() {
         return log.submitBatch();
+    }
+
+    @Override
+    public long getLastLostIndex(int groupId) {
+        return log.getLastLostIndex(groupId);
+    }
+
+    @Override
+    public boolean isLogEndUncertain(int groupId) {
+        return log.isLogEndUncertain(groupId);
     }
 }

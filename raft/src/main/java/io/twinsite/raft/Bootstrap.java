@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 final class Bootstrap {
     private static final int HISTORY_ID_RANDOM_BITS = 16;
 
+    /** Marks the histories that release 0.2.0 or a later one started. */
+    private static final long PROOF_REQUIRED_FLAG = 1L << 62;
+
     private Bootstrap() {}
 
     /** Returns the initial member that starts the history of an empty group. */
@@ -17,6 +20,11 @@ final class Bootstrap {
         return membership.preferredLeader() != 0
                 ? membership.preferredLeader()
                 : membership.voters().getFirst();
+    }
+
+    /** See {@link ReplicatedLog#isProofRequired}. */
+    static boolean isProofRequired(Replica replica) {
+        return (replica.getHistoryId() & PROOF_REQUIRED_FLAG) != 0 || RecoveryEpochs.getEpoch(replica.getTerm()) != 0;
     }
 
     static Membership createMembership(Replica replica, List<Integer> survivors) {
@@ -55,7 +63,9 @@ final class Bootstrap {
     }
 
     private static long createHistoryId(RaftContext shard) {
-        return (shard.getWallMillis() << HISTORY_ID_RANDOM_BITS) + shard.random.nextInt(1, 1 << HISTORY_ID_RANDOM_BITS);
+        return PROOF_REQUIRED_FLAG
+                | (shard.getWallMillis() << HISTORY_ID_RANDOM_BITS)
+                | shard.random.nextInt(1, 1 << HISTORY_ID_RANDOM_BITS);
     }
 
     private static void appendFirstEntry(Replica replica, long term, Membership membership) {

@@ -132,7 +132,14 @@ final class Election {
      * would not ask it for its term. It need not either, because a leader never sends it that entry.
      */
     private boolean canCampaign() {
-        return replica.getMemberships().getLatest().isVoter(shard.nodeId) && isLogComplete();
+        return replica.getMemberships().getLatest().isVoter(shard.nodeId) && isLogComplete() && canSupplyEntries();
+    }
+
+    /** A damaged replica cannot serve. It leads only to give its log to a voter that would not get its vote otherwise. */
+    private boolean canSupplyEntries() {
+        return !replica.isMembershipUncertain()
+                && !replica.lacksEntry()
+                && (!replica.isDamaged() || isCampaigning() || recovery.reports.hasVoterBehindLog());
     }
 
     private boolean isAcceptable(long term, LogPosition candidateLast) {

@@ -28,6 +28,7 @@ final class Follower {
 
     private boolean isAcknowledgementDue;
     private long nextQueryMillis = NEVER;
+    private long nextRepairRequestMillis;
 
     Follower(Replica replica, Recovery recovery) {
         this.replica = replica;
@@ -86,7 +87,14 @@ final class Follower {
             nextQueryMillis = shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
             replica.send(leader, new LeaderQuery());
         }
-        return isImporting || (leader != null && nextQueryMillis != NEVER);
+        if (leader != null
+                && replica.isDamaged()
+                && !snapshots.isActive()
+                && shard.getNowMillis() >= nextRepairRequestMillis) {
+            nextRepairRequestMillis = shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
+            replica.send(leader, new Message.SnapshotRequest(replica.getMinSnapshotIndex()));
+        }
+        return isImporting || (leader != null && (nextQueryMillis != NEVER || replica.isDamaged()));
     }
 
     /** Acknowledges all appends of this turn with one message. */
@@ -123,7 +131,9 @@ final class Follower {
 
     private void onSnapshotOffer(Peer sender, SnapshotOffer offer) {
         LogPosition position = offer.position();
-        if (log.hasEntry(position)) {
+        boolean isRepair = replica.isDamaged() && position.index() >= replica.getMinSnapshotIndex();
+        if (log.hasEntry(position) && !isRepair) {
+            replica.send(sender, new Message.SnapshotAborted(offer.snapshotId()));
             acknowledgeThrough(position.index());
         } else if (snapshots.onOffer(sender, offer)) {
             matchIndex = 0;

@@ -33,6 +33,7 @@ final class FollowerProgress {
     private final RaftContext shard;
     private final GroupLog log;
     private final AppendWindow window;
+    private final RepairRequest repairRequest;
     private State state = State.REPLICATING;
     private @Nullable SnapshotSender snapshot;
 
@@ -51,11 +52,15 @@ final class FollowerProgress {
 
     private boolean isAdmissionSent;
 
+    /** Whether the snapshot replaces damaged state, so that an acknowledgement does not make it unnecessary. */
+    private boolean isRepairing;
+
     FollowerProgress(Replica replica, Peer peer, FollowerSet followers) {
         this.replica = replica;
         this.shard = replica.shard;
         this.log = replica.log;
         this.peer = peer;
+        this.repairRequest = new RepairRequest(replica);
         this.window = new AppendWindow(log, peer, () -> followers.isSpareVoter(this), this::sendPending);
         // The last entry is the one that started the term or added this replica.
         this.nextIndex = log.getLastIndex();
@@ -82,6 +87,7 @@ final class FollowerProgress {
     boolean isCaughtUp() {
         return isAvailable()
                 && state == State.REPLICATING
+                && !repairRequest.isPending()
                 && nextIndex > replica.getCommitIndex()
                 && matchIndex
                         >= Math.max(
@@ -92,6 +98,10 @@ final class FollowerProgress {
     boolean isAcknowledgementOverdue() {
         return matchIndex < log.getLastIndex()
                 && shard.getNowMillis() - lastProgressMillis >= shard.settings.getRetryIntervalMillis();
+    }
+
+    boolean needsEntries() {
+        return peer.isReachable() && state != State.SNAPSHOTTING && matchIndex < log.getLastIndex();
     }
 
     boolean needsBarrier() {
@@ -124,7 +134,12 @@ final class FollowerProgress {
 
     FollowerStatus getStatus() {
         return new FollowerStatus(
-                peer.nodeId, matchIndex, peer.isReachable(), isRecovering, state == State.SNAPSHOTTING, isCaughtUp());
+                peer.nodeId,
+                matchIndex,
+                peer.isReachable(),
+                isRecovering,
+                state == State.SNAPSHOTTING,
+                isCaughtUp() && !isAcknowledgementOverdue());
     }
 
     void requestProbe() {
@@ -150,6 +165,11 @@ final class FollowerProgress {
             case AppendAccepted accepted -> onAccepted(accepted);
             case ReadConfirmed(long round) -> confirmedReadRound = Math.max(confirmedReadRound, round);
             case AppendRejected rejected -> onRejected(rejected);
+            case Message.SnapshotRequest(long minIndex) -> {
+                if (!isRepairing) {
+                    repairRequest.renewRequest(minIndex);
+                }
+            }
             case SnapshotProgress progress -> {
                 if (snapshot != null) {
                     snapshot.onProgress(progress);
@@ -168,6 +188,10 @@ final class FollowerProgress {
         if (!peer.isReachable()) {
             return false;
         }
+        if (state == State.REPLICATING && repairRequest.verifyNextChunk()) {
+            startSnapshot();
+            isRepairing = true;
+        }
         boolean isAwaitingReply = state != State.REPLICATING || matchIndex < nextIndex - 1 || isRecovering;
         if (isAwaitingReply && shard.getNowMillis() >= probeMillis) {
             // An empty append finds out whether entries were lost or are only slow, and duplicates nothing.
@@ -180,7 +204,7 @@ final class FollowerProgress {
             sentCommitIndex = getDeliverableCommitIndex();
             replica.send(peer, new Commit(sentCommitIndex));
         }
-        return isAwaitingReply || isCommitUnsent || matchIndex < log.getLastIndex();
+        return isAwaitingReply || isCommitUnsent || matchIndex < log.getLastIndex() || repairRequest.isPending();
     }
 
     void sendPending() {
@@ -205,6 +229,8 @@ final class FollowerProgress {
     }
 
     private void releaseResources() {
+        repairRequest.releaseExport();
+        isRepairing = false;
         window.releaseThrough(Long.MAX_VALUE);
         if (snapshot != null) {
             snapshot.close();
@@ -214,7 +240,7 @@ final class FollowerProgress {
 
     private void onAccepted(AppendAccepted accepted) {
         long index = accepted.matchIndex();
-        if (index > log.getLastIndex() || (state != State.REPLICATING && index < log.getBaseIndex())) {
+        if (isRepairing || index > log.getLastIndex() || (state != State.REPLICATING && index < log.getBaseIndex())) {
             return;
         }
         isRecovering = accepted.isRecovering();
@@ -257,11 +283,20 @@ final class FollowerProgress {
         recordProgress();
     }
 
+    private void startSnapshot() {
+        startProbing(nextIndex);
+        state = State.SNAPSHOTTING;
+    }
+
     private void sendAppends() {
         if (nextIndex <= log.getBaseIndex()) {
             startProbing(log.getBaseIndex() + 1);
         }
         while (state == State.REPLICATING && nextIndex <= log.getLastIndex()) {
+            if (nextIndex <= log.getUnreadableIndex()) {
+                startSnapshot();
+                return;
+            }
             List<LogEntry> entries = window.acquireEntries(nextIndex);
             if (entries.isEmpty()) {
                 break;

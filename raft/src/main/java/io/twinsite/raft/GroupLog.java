@@ -25,6 +25,8 @@ final class GroupLog {
     private long lastTerm;
     private long durableIndex;
     private long recoveredIndex;
+    private long lostIndex;
+    private long unreadableIndex;
     private long truncationCount;
     private boolean hasUnwatchedEntries;
 
@@ -41,6 +43,8 @@ final class GroupLog {
         lastTerm = store.getTerm(groupId, lastIndex);
         durableIndex = lastIndex;
         recoveredIndex = lastIndex;
+        lostIndex = store.getLastLostIndex(groupId);
+        unreadableIndex = lostIndex;
         evictedIndex = lastIndex;
     }
 
@@ -67,6 +71,16 @@ final class GroupLog {
 
     long getRecoveredIndex() {
         return recoveredIndex;
+    }
+
+    /** See {@link RaftLogStore#getLastLostIndex}. */
+    long getLostIndex() {
+        return lostIndex;
+    }
+
+    /** Returns an index after which no entry is known to be damaged. */
+    long getUnreadableIndex() {
+        return unreadableIndex;
     }
 
     LogPosition getLastPosition() {
@@ -114,7 +128,7 @@ final class GroupLog {
         return tryReadEntry(index, shard.readBackBytes);
     }
 
-    /** Returns null if the entry is not cached, and is still loading or {@code readBackBytes} is spent. */
+    /** Returns null if the entry is not cached, and is damaged, is still loading or {@code readBackBytes} is spent. */
     @Nullable
     LogEntry tryReadEntry(long index, Budget readBackBytes) {
         if (isCached(index)) {
@@ -124,6 +138,10 @@ final class GroupLog {
             return null;
         }
         LogEntry entry = store.readEntry(groupId, index);
+        if (entry == null) {
+            unreadableIndex = Math.max(unreadableIndex, index);
+            return null;
+        }
         readBackBytes.acquire(getReadBackBytes(entry.payload()));
         return entry;
     }
@@ -210,6 +228,8 @@ final class GroupLog {
         evictedIndex = Math.min(evictedIndex, index);
         durableIndex = Math.min(durableIndex, index);
         recoveredIndex = Math.min(recoveredIndex, index);
+        lostIndex = Math.min(lostIndex, index);
+        unreadableIndex = Math.min(unreadableIndex, index);
         truncationCount++;
     }
 

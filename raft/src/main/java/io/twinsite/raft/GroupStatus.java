@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of its group.
@@ -12,6 +13,7 @@ import java.util.List;
  *     leader is still rebuilding it, or it is replaying its log
  * @param awaitedNodes the nodes whose return or answer would resolve {@code blockedCause}
  * @param followers the other replicas, on the leader only
+ * @param damage why this replica needs a snapshot from an intact one, or null
  */
 public record GroupStatus(
         int groupId,
@@ -28,7 +30,8 @@ public record GroupStatus(
         boolean isRecovering,
         BlockedCause blockedCause,
         List<Integer> awaitedNodes,
-        List<FollowerStatus> followers) {
+        List<FollowerStatus> followers,
+        @Nullable String damage) {
 
     public boolean hasData() {
         return lastIndex > 0 || appliedIndex > 0;
@@ -54,7 +57,9 @@ public record GroupStatus(
         CONFLICTING_HISTORIES("some replicas have disks from before the partition was started again from empty disks;"
                 + " put the current disks back or run `cluster recover`"),
         MAJORITY_LOST("a majority of the replicas lost their data, and the rest may lack acknowledged writes;"
-                + " put a lost disk back or run `cluster recover`");
+                + " put a lost disk back or run `cluster recover`"),
+        DATA_DAMAGED(
+                "this replica is damaged, and no intact replica leads; start every node and keep every data directory");
 
         private final String description;
 

@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.raft.Message.NotLeader;
 import io.twinsite.raft.Message.ReadProbe;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** One term of leadership: appends entries, commits them by quorum, confirms reads and checks that a quorum remains. */
@@ -17,6 +18,7 @@ final class Leader {
     private final Recovery recovery;
     private final FollowerSet followers;
     private final long termStartIndex;
+    private final long termStartMillis;
 
     /** The replicas to notify once their removal is committed. */
     private final List<Peer> removedPeers = new ArrayList<>();
@@ -30,6 +32,7 @@ final class Leader {
         this.shard = replica.shard;
         this.log = replica.log;
         this.recovery = recovery;
+        this.termStartMillis = shard.getNowMillis();
         this.followers = new FollowerSet(replica);
         this.transfer = new LeadershipTransfer(replica, followers);
         // An elected log holds every committed entry, and the engine holds no others.
@@ -113,8 +116,13 @@ final class Leader {
         log.evictThrough(Math.min(replica.getAppliedIndex(), evictionLimit));
     }
 
-    /** Returns whether the quorum has been unavailable for too long. */
+    /** Returns whether the quorum has been unavailable for too long, or a damaged leader has passed on its log. */
     boolean mustStepDown() {
+        if (replica.isDamaged()
+                && (Arrays.stream(followers.getVoters()).noneMatch(FollowerProgress::needsEntries)
+                        || shard.getNowMillis() - termStartMillis >= shard.settings.getSettleTimeMillis())) {
+            return true;
+        }
         if (followers.hasAvailableQuorum()) {
             stepDownMillis = NEVER;
         } else if (stepDownMillis == NEVER) {
@@ -135,6 +143,7 @@ final class Leader {
                 || isTransferPending
                 || !reads.isEmpty()
                 || stepDownMillis != NEVER
+                || replica.isDamaged()
                 || replica.getAppliedIndex() < log.getLastIndex();
     }
 

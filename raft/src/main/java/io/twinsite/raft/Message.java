@@ -68,4 +68,7 @@ sealed interface Message {
     record SnapshotProgress(long snapshotId, long receivedChunkCount) implements ToLeader {}
 
     record SnapshotAborted(long snapshotId) implements ToLeader {}
+
+    /** Asks for a snapshot at {@code minIndex} or later, which replaces the sender's damaged state. */
+    record SnapshotRequest(long minIndex) implements ToLeader {}
 }

@@ -18,6 +18,7 @@ import io.twinsite.raft.Message.SnapshotAborted;
 import io.twinsite.raft.Message.SnapshotChunk;
 import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
+import io.twinsite.raft.Message.SnapshotRequest;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class MessageCodec {
     private static final int SNAPSHOT_CHUNK = 15;
     private static final int SNAPSHOT_PROGRESS = 16;
     private static final int SNAPSHOT_ABORTED = 17;
+
+    /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
+    private static final long REQUESTED_SNAPSHOT_ID = 0;
 
     /** Indexed by wire code. */
     private static final List<DiskState> DISK_STATES =
@@ -99,6 +103,10 @@ final class MessageCodec {
                 writeTypeAndCounter(writer, SNAPSHOT_PROGRESS, progress.snapshotId());
                 writer.writeVarLong(progress.receivedChunkCount());
             }
+            case SnapshotRequest request -> {
+                writeTypeAndCounter(writer, SNAPSHOT_PROGRESS, REQUESTED_SNAPSHOT_ID);
+                writer.writeVarLong(request.minIndex());
+            }
             case SnapshotAborted aborted -> writeTypeAndCounter(writer, SNAPSHOT_ABORTED, aborted.snapshotId());
         }
     }
@@ -137,11 +145,18 @@ final class MessageCodec {
                         LogPosition.readCounter(reader),
                         reader.readBoolean(),
                         reader.readBytes());
-            case SNAPSHOT_PROGRESS ->
-                new SnapshotProgress(LogPosition.readCounter(reader), LogPosition.readCounter(reader));
+            case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
             case SNAPSHOT_ABORTED -> new SnapshotAborted(LogPosition.readCounter(reader));
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);
         };
+    }
+
+    private static Message readSnapshotProgress(ByteReader reader) {
+        long snapshotId = LogPosition.readCounter(reader);
+        long counter = LogPosition.readCounter(reader);
+        return snapshotId == REQUESTED_SNAPSHOT_ID
+                ? new SnapshotRequest(counter)
+                : new SnapshotProgress(snapshotId, counter);
     }
 
     private static DiskState readDiskState(ByteReader reader) {

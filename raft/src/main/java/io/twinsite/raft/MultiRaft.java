@@ -5,6 +5,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,10 @@ public final class MultiRaft {
     private void deliverEnvelopes(Peer sender, List<Envelope> envelopes) {
         for (Envelope envelope : envelopes) {
             if (groupsById[envelope.groupId()] != null || envelope.message() instanceof Message.Request) {
-                openGroup(envelope.groupId()).receive(sender, envelope);
+                RaftGroup group = openGroup(envelope.groupId());
+                if (!StorageBackpressure.mustIgnoreMessage(group, sender, envelope)) {
+                    group.receive(sender, envelope);
+                }
             }
         }
     }
@@ -162,9 +166,23 @@ public final class MultiRaft {
         return leader != null && leader.isAcquired() && leader.transfer.startTransfer(targetId);
     }
 
+    /** See {@link ReplicatedLog#reportDamage}. Does nothing if the group is not open. */
+    public void reportDamage(int groupId, String cause) {
+        RaftGroup group = findGroup(groupId);
+        if (group != null) {
+            group.reportDamage(cause);
+        }
+    }
+
     /** While false, this shard hands over its leaderships and leads only groups that no other replica can lead. */
     public void setLeadershipEligible(boolean isEligible) {
         shard.setEligibleByHost(isEligible);
+    }
+
+    /** Returns whether the voters that are reachable, or local, and pass {@code isCounted} form a quorum. */
+    public boolean hasReachableQuorum(int groupId, IntPredicate isCounted) {
+        return shard.peers.hasReachableQuorum(
+                openGroup(groupId).replica.getMemberships().getLatest(), isCounted);
     }
 
     /** Takes the next single step toward {@code target}. Idempotent; repeat on the leader until it is complete. */

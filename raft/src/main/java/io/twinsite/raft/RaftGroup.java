@@ -18,6 +18,7 @@ final class RaftGroup implements ReplicatedLog {
     private final RaftContext shard;
     private final Runnable progressListener = this::onLogProgress;
     private @Nullable Leader leader;
+    private @Nullable Long firstFollowedMillis;
 
     /** Whether a bootstrap is not yet durable. Until it is, its term must not reach another replica. */
     private boolean isMuted;
@@ -35,7 +36,9 @@ final class RaftGroup implements ReplicatedLog {
 
     @Override
     public long propose(byte[] payload) {
-        return requireAcquiredLeader().appendEntry(LogEntry.COMMAND, payload);
+        Leader acquiredLeader = requireAcquiredLeader();
+        // The operation that met the damage may have left half of its effects in the payload.
+        return replica.isDamaged() ? 0 : acquiredLeader.appendEntry(LogEntry.COMMAND, payload);
     }
 
     @Override
@@ -50,13 +53,33 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     @Override
+    public boolean isProofRequired() {
+        return Bootstrap.isProofRequired(replica);
+    }
+
+    @Override
     public long getRecoveryEpoch() {
         return RecoveryEpochs.getEpoch(replica.getTerm());
     }
 
     @Override
+    public long getMillisSinceFirstLeader() {
+        return firstFollowedMillis == null ? 0 : shard.getNowMillis() - firstFollowedMillis;
+    }
+
+    @Override
     public long getRecoveredIndex() {
         return replica.log.getRecoveredIndex();
+    }
+
+    @Override
+    public void reportDamage(String cause) {
+        replica.markStateUnreadable(cause);
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return replica.isDamaged();
     }
 
     @Nullable
@@ -165,8 +188,11 @@ final class RaftGroup implements ReplicatedLog {
         if (leader != null) {
             return leader.tick();
         }
+        if (replica.isDamaged() && !replica.hasData() && !follower.snapshots.isActive()) {
+            replica.discardData();
+        }
         boolean hasLeader = follower.getLeaderId() != 0;
-        boolean needsReports = hasLeader ? recovery.isRecovering() : !isRemoved();
+        boolean needsReports = hasLeader ? recovery.isRecovering() || replica.isMembershipUncertain() : !isRemoved();
         if (needsReports) {
             recovery.requestReports();
         }
@@ -177,6 +203,9 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     void flush() {
+        if (leader != null && replica.isDamaged() && leader.isAcquired()) {
+            forgetLeader(0);
+        }
         if (leader != null) {
             leader.flush();
             int successorId = leader.getReadySuccessorId();
@@ -189,6 +218,12 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     void compactLog(long durableIndex, boolean isForced) {
+        if (replica.isMembershipUncertain()) {
+            return;
+        }
+        if (replica.isDamaged() && isForced && leader == null) {
+            replica.log.compactThrough(replica.getCommitIndex());
+        }
         long index = Math.min(durableIndex, Math.min(replica.getAppliedIndex(), replica.getCommitIndex()));
         replica.log.compactThrough(leader == null || isForced ? index : Math.min(index, leader.getCompactionLimit()));
     }
@@ -200,6 +235,9 @@ final class RaftGroup implements ReplicatedLog {
         }
         forgetLeader(0);
         follower.snapshots.abortImport();
+        if (replica.isDamaged()) {
+            replica.abandonRepair();
+        }
         Bootstrap.startEpoch(replica, membership);
         completeBootstrap();
     }
@@ -253,6 +291,9 @@ final class RaftGroup implements ReplicatedLog {
         }
         if (replica.getMemberships().isKnown()) {
             election.onLeaderKnown();
+            if (firstFollowedMillis == null) {
+                firstFollowedMillis = shard.getNowMillis();
+            }
             follower.receive(sender, message);
         } else {
             // Invariant: a replica that holds data knows whom to ask whether it has been removed.
@@ -357,6 +398,7 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     private void becomeLeader() {
+        follower.snapshots.abortImport();
         leader = new Leader(replica, recovery);
     }
 

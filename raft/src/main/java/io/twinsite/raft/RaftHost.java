@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import java.util.List;
+
 /** The owner of a {@link MultiRaft}. Callbacks run on its thread and must not call its mutating methods. */
 public interface RaftHost {
     /**
@@ -14,6 +16,25 @@ public interface RaftHost {
      */
     void onLeaderChanged(int groupId, int leaderId, long term);
 
+    /** Returns the nodes that hold a group or have not denied that. Its empty initial members wait for them. */
+    default List<Integer> findPossibleHolders(int groupId) {
+        return List.of();
+    }
+
     /** Reports a newly committed membership, which need not contain the local node. */
     default void onMembershipChanged(int groupId, Membership membership) {}
+
+    /**
+     * Returns whether this follower has room for more entries. If not, it ignores them, and the leader repeats them.
+     *
+     * @param isCatchUp whether the entries were committed without this replica
+     */
+    default boolean canStoreEntries(int groupId, boolean isCatchUp) {
+        return true;
+    }
+
+    /** Returns whether a snapshot import may begin or continue now. If not, the leader repeats its message. */
+    default boolean canImportSnapshot(int groupId) {
+        return true;
+    }
 }

@@ -34,8 +34,25 @@ public interface RaftLogStore {
         return false;
     }
 
-    /** Reads back an entry. Raft requests only durable entries, and a bounded number of bytes per tick. */
+    /**
+     * Reads back an entry, or returns null if it is damaged. Raft requests only durable entries, and a bounded number of
+     * bytes per tick.
+     */
+    @Nullable
     LogEntry readEntry(int groupId, long index);
+
+    /**
+     * Returns the last entry of which the store knew only the term when it opened, or 0. The state records that were
+     * written with such entries may be lost too.
+     */
+    default long getLastLostIndex(int groupId) {
+        return 0;
+    }
+
+    /** Returns whether damage may have taken the end of the group's log. The next {@link #putState} resets this. */
+    default boolean isLogEndUncertain(int groupId) {
+        return false;
+    }
 
     /** Writes {@code entry} at {@code index} in [firstIndex, lastIndex + 1] and discards every later entry. */
     void appendEntry(int groupId, long index, LogEntry entry);

@@ -89,7 +89,8 @@ final class Recovery {
                 new Report(
                         replica.log.getLastPosition(),
                         memberships,
-                        replica.getDiskState(),
+                        // The others must not wait for a log that this replica cannot supply.
+                        replica.lacksEntry() ? DiskState.UNINITIALIZED : replica.getDiskState(),
                         isRecovering,
                         isAuthoritative.getAsBoolean()));
     }
@@ -132,7 +133,8 @@ final class Recovery {
         MembershipHistory memberships = replica.getMemberships();
         return memberships.isKnown()
                 && Bootstrap.selectFirstLeader(memberships.getLatest()) == shard.nodeId
-                && reports.isGroupEmpty();
+                && reports.isGroupEmpty()
+                && shard.host.findPossibleHolders(replica.groupId).isEmpty();
     }
 
     /** Returns whether this replica has nothing to lose, or evidence that its history cannot elect a leader. */

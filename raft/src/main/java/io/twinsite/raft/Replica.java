@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data of one replica, whatever its role: term, memberships, log and state machine. Keeps them consistent with each
@@ -29,6 +30,11 @@ final class Replica {
 
     private long appliedIndex;
 
+    /** Why only a snapshot can advance the state machine. The log stays, so the replica still votes and acknowledges. */
+    private @Nullable String damage;
+
+    private boolean isStateUnreadable;
+
     Replica(int groupId, RaftContext shard, StateMachine stateMachine) {
         this.groupId = groupId;
         this.shard = shard;
@@ -43,6 +49,10 @@ final class Replica {
         this.memberships = state.memberships().retainPending(this::isInLog);
         this.commitIndex = log.getBaseIndex();
         this.appliedIndex = stateMachine.getAppliedIndex();
+        if (shard.logStore.isLogEndUncertain(groupId)) {
+            isInitialized = false;
+            writeState();
+        }
         completeInterruptedWrites(state);
     }
 
@@ -82,9 +92,66 @@ final class Replica {
     MembershipRecord getCommittedRecord() {
         LogPosition commitPosition = log.getPosition(commitIndex);
         MembershipRecord committed = memberships.committed();
-        return memberships.isKnown() && commitPosition.isAfter(committed.position())
+        return memberships.isKnown() && !isMembershipUncertain() && commitPosition.isAfter(committed.position())
                 ? new MembershipRecord(commitPosition, committed.membership())
                 : committed;
+    }
+
+    /** Returns whether a lost entry may hold a membership that this replica does not know. A report resolves that. */
+    boolean isMembershipUncertain() {
+        return memberships.committed().position().index() < log.getLostIndex();
+    }
+
+    /** Returns whether neither the log nor the state machine can supply one of the entries. */
+    boolean lacksEntry() {
+        return log.getUnreadableIndex() > Math.max(appliedIndex, log.getBaseIndex());
+    }
+
+    boolean isDamaged() {
+        return damage != null;
+    }
+
+    @Nullable
+    String getDamage() {
+        return damage;
+    }
+
+    /** Returns the lowest index of a snapshot after which the log can be applied. */
+    long getMinSnapshotIndex() {
+        return Math.max(log.getBaseIndex(), log.getUnreadableIndex());
+    }
+
+    void markStateUnreadable(String cause) {
+        isStateUnreadable = true;
+        markDamaged(cause);
+    }
+
+    /** Discards the state machine's contents and starts to replace them. */
+    SnapshotImport beginImport(long index) {
+        appliedIndex = 0;
+        return stateMachine.importSnapshot(index);
+    }
+
+    /** Continues after a snapshot that has become durable, with the log if that contains its position. */
+    void completeImport(LogPosition position) {
+        if (log.hasEntry(position)) {
+            appliedIndex = position.index();
+            advanceCommitIndex(appliedIndex);
+        } else {
+            resetLog(position);
+        }
+        clearDamage();
+        detectMissingEntries();
+    }
+
+    /** Keeps only what a damaged replica can use without a snapshot. Committed entries may be lost. */
+    void abandonRepair() {
+        if (isStateUnreadable || appliedIndex == 0) {
+            discardData();
+        } else {
+            resetLog(new LogPosition(term, appliedIndex));
+            clearDamage();
+        }
     }
 
     void setTerm(long newTerm) {
@@ -171,7 +238,7 @@ final class Replica {
 
     boolean hasApplicableEntries() {
         // Applying only durable entries keeps the engine from running ahead of the log.
-        return appliedIndex < Math.min(commitIndex, log.getDurableIndex());
+        return appliedIndex < Math.min(commitIndex, log.getDurableIndex()) && damage == null;
     }
 
     /** Returns whether committed entries wait to be read back from the log, as they do after a restart. */
@@ -191,6 +258,7 @@ final class Replica {
         while (hasApplicableEntries()) {
             LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayBytes);
             if (entry == null) {
+                detectMissingEntries();
                 shard.recordReplay();
                 return;
             }
@@ -216,6 +284,7 @@ final class Replica {
      */
     void discardData() {
         resetLog(LogPosition.ZERO);
+        clearDamage();
         pendingClearCount++;
         writeState();
         shard.durability.runWhenDurable(this::completeClear);
@@ -263,13 +332,29 @@ final class Replica {
                 adoptCommitted(record); // A bootstrap wrote its entry but not its commit.
             }
         }
-        if (appliedIndex < log.getBaseIndex()) {
-            // The engine lost entries that the log no longer has.
-            setInitialized(false);
-            discardData();
-        } else if (log.hasEntry(memberships.committed().position())) {
+        detectMissingEntries();
+        if (log.hasEntry(memberships.committed().position())) {
             advanceCommitIndex(memberships.committed().position().index());
         }
+    }
+
+    private void detectMissingEntries() {
+        if (appliedIndex < getMinSnapshotIndex()) {
+            markDamaged("the log lacks entries that the engine needs: appliedIndex=%d, missingIndex=%d"
+                    .formatted(appliedIndex, getMinSnapshotIndex()));
+        }
+    }
+
+    private void markDamaged(String cause) {
+        if (damage == null) {
+            damage = cause;
+            shard.dirtyGroups.add(groupId);
+        }
+    }
+
+    private void clearDamage() {
+        damage = null;
+        isStateUnreadable = false;
     }
 
     private boolean isBootstrapping() {

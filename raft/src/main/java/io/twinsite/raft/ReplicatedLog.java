@@ -28,8 +28,34 @@ public interface ReplicatedLog {
         return 0;
     }
 
+    /**
+     * Returns whether an empty state machine must prove that it is new before it serves. False for a group that a
+     * release before 0.2.0 started, and that has had no forced recovery.
+     */
+    default boolean isProofRequired() {
+        return false;
+    }
+
     /** Returns an index up to which every entry was already in this replica's log when the process started. */
     default long getRecoveredIndex() {
         return 0;
+    }
+
+    /**
+     * Reports that the state machine cannot read its state. From then on proposals are dropped and no entry is applied.
+     * A leadership ends with this turn, and a snapshot replaces the state. Valid at any time.
+     */
+    default void reportDamage(String cause) {
+        throw new UnsupportedOperationException("this log cannot repair its state machine: cause=" + cause);
+    }
+
+    /** Returns whether this replica waits for a snapshot that replaces its state. */
+    default boolean isDamaged() {
+        return false;
+    }
+
+    /** Returns the time since this replica first followed a leader after the process started, or 0 if it has not. */
+    default long getMillisSinceFirstLeader() {
+        return Long.MAX_VALUE;
     }
 }

@@ -66,6 +66,16 @@ final class ReportTable {
                 .orElse(LogPosition.ZERO);
     }
 
+    /** Returns whether an initialized voter has reported a log that the local log can extend. */
+    boolean hasVoterBehindLog() {
+        return streamOwnHistory()
+                .filter(entry -> replica.getMemberships().getLatest().isVoter(entry.nodeId()))
+                .map(Entry::report)
+                .anyMatch(report -> report.diskState() != DiskState.UNINITIALIZED
+                        && report.last().index() >= replica.getMinSnapshotIndex()
+                        && replica.log.getLastPosition().isAfter(report.last()));
+    }
+
     /** Returns whether every member has reported, and none holds or knows of an entry. */
     boolean isGroupEmpty() {
         return replica.isEmpty()

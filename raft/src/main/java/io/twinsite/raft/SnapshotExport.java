@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A point-in-time view of a state machine, read once from start to end. */
 public interface SnapshotExport extends AutoCloseable {
-    /** Returns the next chunk of about {@code targetBytes}, or null after the last one. */
+    /** Returns the next chunk of about {@code targetBytes}, or null after the last one. An empty chunk means that the export met damage and cannot continue. */
     byte @Nullable [] readChunk(int targetBytes);
 
     @Override

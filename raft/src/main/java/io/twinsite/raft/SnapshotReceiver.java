@@ -12,18 +12,22 @@ import org.jspecify.annotations.Nullable;
  * <p>The log is discarded when the import begins. That is safe because the snapshot's last entry was committed without
  * this replica, and it makes an interrupted import equal to an empty replica that knows the committed position. The
  * state machine is discarded only once that is durable: an empty one beside the old log would count as a lost disk.
+ *
+ * <p>A damaged replica keeps its log, because commits may have counted on it.
  */
 final class SnapshotReceiver {
     private static final class Transfer {
         final SnapshotOffer offer;
         final long term;
+        final boolean isRepair;
         long receivedChunkCount;
 
         /** Null until the log is durably discarded. */
         @Nullable
         SnapshotImport target;
 
-        Transfer(SnapshotOffer offer, long term) {
+        Transfer(SnapshotOffer offer, long term, boolean isRepair) {
+            this.isRepair = isRepair;
             this.offer = offer;
             this.term = term;
         }
@@ -47,6 +51,10 @@ final class SnapshotReceiver {
         return isFinishing;
     }
 
+    boolean isActive() {
+        return transfer != null || isFinishing;
+    }
+
     /** Returns whether a new import began. The leader repeats an offer that finds every import slot taken. */
     boolean onOffer(Peer leader, SnapshotOffer offer) {
         if (transfer != null
@@ -62,14 +70,15 @@ final class SnapshotReceiver {
         }
         shard.snapshotImports.acquire(1);
         replica.adoptCommitted(offer.committed());
-        replica.resetLog(LogPosition.ZERO);
-        var newTransfer = new Transfer(offer, replica.getTerm());
+        if (!replica.isDamaged()) {
+            replica.resetLog(LogPosition.ZERO);
+        }
+        var newTransfer = new Transfer(offer, replica.getTerm(), replica.isDamaged());
         transfer = newTransfer;
         lastProgressMillis = shard.getNowMillis();
         shard.durability.runWhenDurable(() -> {
             if (newTransfer.equals(transfer)) {
-                newTransfer.target =
-                        replica.stateMachine.importSnapshot(offer.position().index());
+                newTransfer.target = replica.beginImport(offer.position().index());
             }
         });
         replica.sendWhenDurable(leader, new SnapshotProgress(offer.snapshotId(), 0));
@@ -113,10 +122,13 @@ final class SnapshotReceiver {
         if (transfer.target != null) {
             transfer.target.abort();
         }
+        boolean isRepair = transfer.isRepair;
         transfer = null;
         shard.snapshotImports.release(1);
         // A crash could still restore the state from before the import, which a later removal must not leave behind.
-        replica.discardData();
+        if (!isRepair) {
+            replica.discardData();
+        }
     }
 
     private void finishImport(SnapshotImport target, LogPosition position) {
@@ -126,7 +138,7 @@ final class SnapshotReceiver {
         shard.snapshotImports.release(1);
         target.finish(() -> {
             isFinishing = false;
-            replica.resetLog(position);
+            replica.completeImport(position);
             onInstalled.run();
         });
     }

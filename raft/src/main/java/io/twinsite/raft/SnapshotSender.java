@@ -16,6 +16,7 @@ final class SnapshotSender {
     private @Nullable Message unacknowledgedMessage;
     private long sentChunkCount;
     private boolean isExhausted;
+    private boolean hasExportFailed;
     private long retryMillis;
     private long stallMillis;
 
@@ -36,7 +37,9 @@ final class SnapshotSender {
      * entries that it buffers, because their completion may need this follower's acknowledgement.
      */
     static boolean canStart(Replica replica) {
-        return replica.shard.snapshotExports.isAvailable() && replica.getAppliedIndex() <= replica.getCommitIndex();
+        return replica.shard.snapshotExports.isAvailable()
+                && !replica.isDamaged()
+                && replica.getAppliedIndex() <= replica.getCommitIndex();
     }
 
     boolean isComplete() {
@@ -44,7 +47,7 @@ final class SnapshotSender {
     }
 
     boolean isStalled() {
-        return unacknowledgedMessage != null && shard.getNowMillis() >= stallMillis;
+        return (unacknowledgedMessage != null || hasExportFailed) && shard.getNowMillis() >= stallMillis;
     }
 
     void onProgress(SnapshotProgress progress) {
@@ -58,8 +61,13 @@ final class SnapshotSender {
             if (shard.getNowMillis() >= retryMillis) {
                 transmitMessage(unacknowledgedMessage);
             }
-        } else if (!isExhausted && shard.snapshotBytes.isAvailable()) {
+        } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable()) {
             byte[] chunk = source.readChunk(shard.settings.snapshotChunkBytes());
+            if (chunk != null && chunk.length == 0) {
+                hasExportFailed = true;
+                stallMillis = shard.getNowMillis() + shard.settings.electionTimeoutMillis();
+                return;
+            }
             isExhausted = chunk == null;
             byte[] data = chunk == null ? Replica.NO_PAYLOAD : chunk;
             shard.snapshotBytes.acquire(data.length);

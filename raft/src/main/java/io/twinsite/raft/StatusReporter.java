@@ -36,12 +36,16 @@ final class StatusReporter {
                 isRecovering(group),
                 diagnosis.cause(),
                 diagnosis.awaitedNodes(),
-                followers);
+                followers,
+                replica.getDamage());
     }
 
     private static boolean isRecovering(RaftGroup group) {
         boolean isRebuilding = group.follower.getLeaderId() != 0 && !group.election.isLogComplete();
-        return isRebuilding || group.replica.isReplaying() || (group.recovery.isRecovering() && !group.isRemoved());
+        return isRebuilding
+                || group.replica.isDamaged()
+                || group.replica.isReplaying()
+                || (group.recovery.isRecovering() && !group.isRemoved());
     }
 
     private static Role getRole(RaftGroup group) {
@@ -74,7 +78,9 @@ final class StatusReporter {
             return new Diagnosis(BlockedCause.NONE, List.of());
         }
         ReportTable reports = group.recovery.reports;
-        if (reports.isMajorityLost()) {
+        if (group.replica.isDamaged() && reports.findMissingNodes().isEmpty()) {
+            return new Diagnosis(BlockedCause.DATA_DAMAGED, List.of());
+        } else if (reports.isMajorityLost()) {
             return new Diagnosis(BlockedCause.MAJORITY_LOST, List.of());
         } else if (!group.recovery.isRecovering()) {
             return diagnoseElection(group);
@@ -82,6 +88,9 @@ final class StatusReporter {
             return new Diagnosis(BlockedCause.CONFLICTING_HISTORIES, List.of());
         }
         List<Integer> missingNodes = reports.findMissingNodes();
+        if (reports.isGroupEmpty()) {
+            missingNodes = group.replica.shard.host.findPossibleHolders(group.replica.groupId);
+        }
         return new Diagnosis(
                 missingNodes.isEmpty() ? BlockedCause.LOG_INCOMPLETE : BlockedCause.AWAITING_REPORTS, missingNodes);
     }

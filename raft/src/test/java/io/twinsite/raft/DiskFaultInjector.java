@@ -49,6 +49,23 @@ final class DiskFaultInjector {
                     default -> stale;
                 });
         cluster.countEvent("disk damaged");
+        if (cluster.random.nextBoolean()) {
+            damageEntries(node);
+        }
+    }
+
+    /** Makes random entries of a stopped node unreadable. */
+    private void damageEntries(SimulatedNode node) {
+        var disk = node.copyDiskWithoutUnsyncedWrites();
+        var store = disk.logStore();
+        for (int groupId : store.getGroupIds()) {
+            if (store.getLastIndex(groupId) >= store.getFirstIndex(groupId)) {
+                store.damageEntry(
+                        groupId,
+                        cluster.random.nextLong(store.getFirstIndex(groupId), store.getLastIndex(groupId) + 1));
+            }
+        }
+        node.replaceDisk(disk);
     }
 
     private boolean hasRecoveredAllGroups(int nodeId) {

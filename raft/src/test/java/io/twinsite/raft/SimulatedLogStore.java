@@ -1,9 +1,11 @@
 package io.twinsite.raft;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -15,6 +17,7 @@ final class SimulatedLogStore implements RaftLogStore {
     private static final class GroupImage {
         final IdentityHashMap<LogEntry, Long> storeOffsets = new IdentityHashMap<>();
         final List<LogEntry> entries = new ArrayList<>();
+        final Set<LogEntry> damagedEntries = Collections.newSetFromMap(new IdentityHashMap<>());
         LogPosition base = LogPosition.ZERO;
         byte[] state;
 
@@ -109,7 +112,25 @@ final class SimulatedLogStore implements RaftLogStore {
     public LogEntry readEntry(int groupId, long index) {
         readOffsets.add(getEntryOffset(groupId, index));
         GroupImage image = getImage(groupId);
-        return image.entries.get(image.getOffset(index));
+        LogEntry entry = image.entries.get(image.getOffset(index));
+        return image.damagedEntries.contains(entry) ? null : entry;
+    }
+
+    @Override
+    public long getLastLostIndex(int groupId) {
+        GroupImage image = getImage(groupId);
+        for (long index = getLastIndex(groupId); index > image.base.index(); index--) {
+            if (image.damagedEntries.contains(image.entries.get(image.getOffset(index)))) {
+                return index;
+            }
+        }
+        return 0;
+    }
+
+    /** Makes an entry of a stopped node's store unreadable. */
+    void damageEntry(int groupId, long index) {
+        addWrite(groupId, image -> image.damagedEntries.add(image.entries.get(image.getOffset(index))));
+        markDurable(submitBatch());
     }
 
     @Override

@@ -20,6 +20,7 @@ final class SimulatedStateMachine implements StateMachine {
     private boolean isLeader;
     private boolean isImporting;
     private boolean isImportComplete;
+    private boolean hasLatentDamage;
     private long lastProposedIndex;
     private int openExportCount;
     private int pendingReadCount;
@@ -67,6 +68,15 @@ final class SimulatedStateMachine implements StateMachine {
     /** Treats all further entries as the fragments of an incomplete one, which no snapshot contains. */
     void startBuffering() {
         maxAppliedIndex = values.size();
+    }
+
+    void reportDamage() {
+        node.scheduleTurn(0, () -> log.reportDamage("injected"));
+    }
+
+    /** Adds damage that only an export finds. */
+    void addLatentDamage() {
+        hasLatentDamage = true;
     }
 
     void startRead() {
@@ -134,6 +144,10 @@ final class SimulatedStateMachine implements StateMachine {
         return new SnapshotExport() {
             @Override
             public byte[] readChunk(int targetBytes) {
+                if (hasLatentDamage) {
+                    log.reportDamage("injected");
+                    return new byte[0];
+                }
                 var writer = new ByteWriter();
                 while (!remainingValues.isEmpty() && writer.getSize() < targetBytes) {
                     writer.writeLong(remainingValues.removeFirst());
@@ -193,6 +207,7 @@ final class SimulatedStateMachine implements StateMachine {
     }
 
     private void discardValues() {
+        hasLatentDamage = false;
         requireContract(!isImporting && !isLeader, "state is discarded only on an idle follower");
         values.clear();
     }

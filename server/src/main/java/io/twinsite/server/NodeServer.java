@@ -6,6 +6,8 @@ import io.twinsite.node.ShardEnvironment;
 import io.twinsite.node.ShardSettings;
 import io.twinsite.node.ShardTransport;
 import io.twinsite.node.routing.LeaderDirectory;
+import io.twinsite.node.space.DiskMonitor;
+import io.twinsite.node.space.SpaceLevel;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
@@ -23,6 +25,7 @@ import io.twinsite.server.scheduling.SchedulingPolicy;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.server.shard.ShardRunner;
+import io.twinsite.server.upgrade.VersionNegotiator;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.compression.DictionaryRegistry;
@@ -31,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +47,6 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeServer {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-    private static final int DISK_POLL_INTERVAL_MILLIS = 500;
     private static final int THREAD_SCAN_INTERVAL_SECONDS = 5;
 
     private final NodeConfig config;
@@ -64,15 +67,15 @@ final class NodeServer {
     NodeServer(NodeConfig config) {
         this.config = config;
         var credentials = Credentials.read(config.credentialsFile());
-        var identity = PeerIdentity.fromConfig(config, credentials);
         var members = new ClusterMembers(config.members());
-        shardSettings = ShardSettingsFactory.createSettings(config);
         peerPort = bindPort("peer_port", config.getSelf().peerPort());
         kvPort = bindPort("kv_port", config.getSelf().kvPort());
         httpPort = bindPort("http_port", config.getSelf().httpPort());
         // The ports are bound, so the previous process has stopped.
         clock = new SystemClock(config.getSelf().host());
         storage = NodeStorage.open(config);
+        shardSettings = ShardSettingsFactory.createSettings(config, storage.getTotalDiskBytes());
+        var identity = PeerIdentity.fromConfig(config, credentials, storage.getClusterVersion());
         leaders = new LeaderDirectory(identity.self().site(), config.partitionCount());
         while (runners.size() < config.shardCount()) {
             int index = runners.size();
@@ -105,6 +108,7 @@ final class NodeServer {
         kvPort.acceptConnections(shardLoops, new KvChannelInitializer(services, shardLoops));
         httpPort.acceptConnections(
                 List.of(Sockets.createEventLoop("http")), HttpApi.createChannelInitializer(services, membership));
+        new VersionNegotiator(services).startNegotiation();
         var lanes = new ArrayList<PeerLane>();
         lanes.add(services.rpc().getLane());
         runners.forEach(runner -> lanes.add(runner.getLane()));
@@ -124,8 +128,11 @@ final class NodeServer {
                 .join();
         services.members().addListener(this::publishMembers);
         publishMembers();
-        var _ = controlLoop.scheduleWithFixedDelay(
-                this::publishFreeDiskBytes, 0, DISK_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        publishDiskState();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("disk-monitor").daemon().factory())
+                .scheduleWithFixedDelay(
+                        this::publishDiskState, 0, DiskMonitor.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         storage.getWal().startWriter(Duration.ZERO, index -> runners.get(index).notifyWalSynced(), this::haltNode);
         runners.forEach(ShardRunner::startTicking);
     }
@@ -146,7 +153,8 @@ final class NodeServer {
                         storage.getEngine(),
                         dictionaries,
                         transport,
-                        leaders));
+                        leaders,
+                        storage.getClusterVersion()));
     }
 
     private void publishMembers() {
@@ -154,10 +162,19 @@ final class NodeServer {
                 .updateAllShards(shard -> shard.setMembers(services.members().getNodeIds()));
     }
 
-    private void publishFreeDiskBytes() {
-        long freeBytes = storage.getFreeDiskBytes();
-        var _ = services.shards()
-                .updateAllShards(shard -> shard.getStoreContext().setFreeDiskBytes(freeBytes));
+    private void publishDiskState() {
+        try {
+            SpaceLevel previousLevel = storage.getDiskMonitor().getLevel();
+            SpaceLevel level =
+                    storage.getDiskMonitor().pollLevel(storage.getWal().getLog(), storage.getEngine());
+            if (level != previousLevel) {
+                LOG.warn("disk space changed: level={}, free_bytes={}", level, storage.getFreeDiskBytes());
+            }
+            long engineBytes = storage.getDiskMonitor().getEngineBytes();
+            var _ = services.shards().updateAllShards(shard -> shard.setDiskState(level, engineBytes));
+        } catch (RuntimeException failure) {
+            haltNode(failure);
+        }
     }
 
     private void haltNode(Throwable failure) {

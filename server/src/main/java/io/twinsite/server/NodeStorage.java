@@ -1,14 +1,20 @@
 package io.twinsite.server;
 
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.node.space.DiskMonitor;
+import io.twinsite.node.space.DiskReserve;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.DataDirectory;
+import io.twinsite.storage.disk.FileVolume;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.wal.WalOptions;
 import io.twinsite.storage.wal.WalService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class NodeStorage {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
 
+    private static final long WAL_SCRUB_STEP_MILLIS = 250;
+
     private final DataDirectory directory;
+    private final DiskMonitor diskMonitor;
     private final WalService wal;
     private final StorageEngine engine;
 
@@ -24,6 +33,9 @@ public final class NodeStorage {
         this.directory = directory;
         Tuning tuning = config.tuning();
         int segmentBytes = Math.toIntExact(tuning.walSegmentSize().bytes());
+        diskMonitor = new DiskMonitor(
+                new FileVolume(config.dataDirectory().resolve("reserve")),
+                DiskReserve.forDisk(getTotalDiskBytes(), config.shardCount(), segmentBytes));
         int segmentCount = Math.toIntExact(tuning.walSize().bytes() / segmentBytes);
         wal = new WalService(
                 directory.getWalDirectory(), new WalOptions(config.shardCount(), segmentBytes, segmentCount));
@@ -36,9 +48,16 @@ public final class NodeStorage {
             wal.close();
             throw e;
         }
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofVirtual().name("scrub-log").factory())
+                .scheduleWithFixedDelay(
+                        wal.getLog().createScrubber()::verifyNextRange,
+                        0,
+                        WAL_SCRUB_STEP_MILLIS,
+                        TimeUnit.MILLISECONDS);
     }
 
-    /** Opens the node's data. Corrupt data is set aside, and the other replicas then rebuild this node. */
+    /** Opens the node's data. A corrupt engine is set aside, and rebuilt from the log or the other replicas. */
     static NodeStorage open(NodeConfig config) {
         var directory = DataDirectory.open(
                 config.dataDirectory(),
@@ -48,15 +67,27 @@ public final class NodeStorage {
             return new NodeStorage(directory, config);
         } catch (CorruptionException e) {
             LOG.error(
-                    "the data is corrupt and will be rebuilt from the other replicas: cause={}, moved_to={}",
+                    "the engine is corrupt and will be rebuilt from the log or the other replicas: cause={}, moved_to={}",
                     e.getMessage(),
                     directory.quarantineData());
             return new NodeStorage(directory, config);
         }
     }
 
+    public ClusterVersion getClusterVersion() {
+        return directory.getClusterVersion();
+    }
+
+    public void activateClusterVersion(int version) {
+        directory.activateClusterVersion(version);
+    }
+
     public long getFreeDiskBytes() {
-        return directory.getUsableBytes();
+        return diskMonitor.getFreeBytes();
+    }
+
+    public DiskMonitor getDiskMonitor() {
+        return diskMonitor;
     }
 
     public long getTotalDiskBytes() {
@@ -65,6 +96,10 @@ public final class NodeStorage {
 
     public long getEngineBytes() {
         return engine.getDiskBytes();
+    }
+
+    public long getWalStallMillis() {
+        return wal.getCommitAgeMillis();
     }
 
     public long getWalBytes() {

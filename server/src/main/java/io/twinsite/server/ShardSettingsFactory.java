@@ -19,7 +19,7 @@ final class ShardSettingsFactory {
 
     private ShardSettingsFactory() {}
 
-    static ShardSettings createSettings(NodeConfig config) {
+    static ShardSettings createSettings(NodeConfig config, long diskBytes) {
         Tuning tuning = config.tuning();
         return new ShardSettings(
                 ClusterMembers.toNodeId(config.name()),
@@ -31,7 +31,7 @@ final class ShardSettingsFactory {
                                 Math.toIntExact(tuning.electionTimeout().toMillis())),
                 StoreSettings.DEFAULTS
                         .withRetentions(tuning.tombstoneRetention(), tuning.conflictRetention())
-                        .withBacklogBudget(tuning.backlogDiskBudget().bytes() / config.shardCount())
+                        .withBacklogBudget(tuning.computeBacklogBudgetBytes(diskBytes) / config.shardCount())
                         .withClockSkewBound(tuning.clockSkewBound()),
                 ReplicatorSettings.DEFAULTS);
     }

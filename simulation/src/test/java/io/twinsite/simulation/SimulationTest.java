@@ -24,10 +24,12 @@ class SimulationTest {
                 .collect(Collectors.toSet());
         assertThat(exercisedNames)
                 .contains(
+                        "engine.prefetches",
+                        "engine.segments_deleted",
                         "fault.old_disk",
                         "fault.site_power_loss",
                         "fault.two_empty_disks",
-                        "node.corruption_detected",
+                        "fault.bit_flip",
                         "node.halted_by_disk",
                         "placement.force_recovery",
                         "store.conflicts_lost",

@@ -58,11 +58,11 @@ public final class PartitionModel {
         return scanned;
     }
 
-    long getAppliedIndex() {
+    public long getAppliedIndex() {
         return appliedIndex;
     }
 
-    PartitionModel copyModel() {
+    public PartitionModel copyModel() {
         var copy = new PartitionModel();
         copy.documents.putAll(documents);
         copy.mutations.putAll(mutations);
@@ -73,7 +73,7 @@ public final class PartitionModel {
         return copy;
     }
 
-    void applyEntries(PartitionStorage storage, RandomGenerator random, int entryCount) {
+    public void applyEntries(PartitionStorage storage, RandomGenerator random, int entryCount) {
         storage.setHeaderEncoder(this::encodeHeader);
         for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
             var key = Key.of("pallet-" + random.nextInt(KEY_COUNT));
@@ -85,7 +85,7 @@ public final class PartitionModel {
         }
     }
 
-    void assertMatches(PartitionStorage storage) {
+    public void assertMatches(PartitionStorage storage) {
         assertThat(storage.getAppliedIndex()).isEqualTo(appliedIndex);
         assertThat(storage.getHeader()).isEqualTo(encodeHeader());
         assertThat(scanAllPages(position -> storage.getDocuments().scanDocuments(position, 9, 1500)))
@@ -198,7 +198,7 @@ public final class PartitionModel {
                 .toList();
     }
 
-    static Mutation createMutation(long sequence, Document document) {
+    public static Mutation createMutation(long sequence, Document document) {
         DocumentMetadata metadata = document.metadata();
         return new Mutation(
                 sequence,

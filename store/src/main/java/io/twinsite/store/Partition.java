@@ -13,6 +13,7 @@ import io.twinsite.store.api.Response;
 import io.twinsite.store.api.WriteEvidence;
 import io.twinsite.store.proposal.CommitListener;
 import io.twinsite.store.proposal.Replies;
+import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.replication.InboundStream;
 import io.twinsite.store.replication.OutboundStream;
 import io.twinsite.store.shard.ShardContext;
@@ -82,6 +83,12 @@ public final class Partition implements StateMachine {
                 queries.isVersionRetained(key, version),
                 stream.getIdentity().isTargetVerified(),
                 stream.getLastSequence());
+    }
+
+    /** Returns whether the partition started empty, and refuses requests until it has the other site's documents. */
+    public boolean isAwaitingPeer() {
+        return FirstHandshake.isAwaited(state.getHeader(), log)
+                || FirstHandshake.isAwaitingCopy(state.getHeader()::getValue);
     }
 
     public boolean isLeader() {

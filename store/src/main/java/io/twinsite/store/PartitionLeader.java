@@ -19,6 +19,7 @@ import io.twinsite.store.lock.LockManager;
 import io.twinsite.store.lock.LockServices;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
+import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
 import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.recovery.StreamIdentity;
@@ -74,8 +75,10 @@ final class PartitionLeader {
         conflictPurger = new ConflictPurger(state, replies);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
-        inboundStream = new InboundStream(state, documents, resolver, locks, mergeCoordinator, dictionaries);
-        outboundStream = new OutboundStream(state, identity, mergeCoordinator, dictionaries);
+        var firstHandshake = new FirstHandshake(state);
+        inboundStream =
+                new InboundStream(state, documents, resolver, locks, mergeCoordinator, dictionaries, firstHandshake);
+        outboundStream = new OutboundStream(state, identity, mergeCoordinator, dictionaries, firstHandshake);
         context.getBacklogBudget().addLeader(committed.getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
         schedulePurges();
     }
@@ -131,6 +134,9 @@ final class PartitionLeader {
         }
         if (merge.isRebuilding()) {
             return REBUILDING;
+        }
+        if (FirstHandshake.isAwaited(state)) {
+            return FirstHandshake.REFUSAL;
         }
         var admission = context.getAdmission();
         // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.

@@ -8,6 +8,7 @@ import io.twinsite.store.api.PartitionQueries;
 import io.twinsite.store.api.RecoveryState;
 import io.twinsite.store.api.Verdict;
 import io.twinsite.store.conflict.ConflictReader;
+import io.twinsite.store.conflict.VerdictFloors;
 import io.twinsite.store.lock.LockRecord;
 import io.twinsite.store.state.AppliedState;
 import io.twinsite.store.state.HeaderField;
@@ -35,7 +36,7 @@ final class VerdictReader {
         if (state.getStorage().getAppliedIndex() == 0 || !isResolved(key, version, sourceSequence)) {
             return Verdict.PENDING;
         }
-        return isVerdictErased(key, version, HeaderField.INBOUND_VERDICT_FLOOR) ? Verdict.UNKNOWN : Verdict.APPLIED;
+        return isVerdictErased(key, version) ? Verdict.UNKNOWN : Verdict.APPLIED;
     }
 
     /** See {@link PartitionQueries#findLocalVerdict}. */
@@ -46,7 +47,7 @@ final class VerdictReader {
         if (!mayHaveIssued(key, version)) {
             return Verdict.NOT_ISSUED;
         }
-        return isVerdictErased(key, version, HeaderField.LOCAL_VERDICT_FLOOR) ? Verdict.UNKNOWN : Verdict.PENDING;
+        return isVerdictErased(key, version) ? Verdict.UNKNOWN : Verdict.PENDING;
     }
 
     /** See {@link PartitionQueries#isVersionRetained}. */
@@ -55,11 +56,11 @@ final class VerdictReader {
                 || state.getChangeFeed().containsVersion(key, version);
     }
 
-    private boolean isVerdictErased(Key key, Version version, HeaderField floor) {
+    private boolean isVerdictErased(Key key, Version version) {
         // The floors are final only when the merge has ended.
         boolean isRecovering = RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE))
                 .hasLostHistory();
-        return (isRecovering || version.timestamp() <= header.getValue(floor))
+        return (isRecovering || VerdictFloors.isBelowFloor(state, key, version))
                 && !getMetadata(key).version().equals(version);
     }
 

@@ -18,7 +18,6 @@ import io.twinsite.store.api.Update;
 import io.twinsite.store.shard.AdmissionControl;
 import io.twinsite.store.testing.Reply;
 import io.twinsite.store.testing.TestSite;
-import io.twinsite.store.testing.TestStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -126,17 +125,6 @@ class PartitionTest {
     }
 
     @Test
-    void delaysLargeForwardClockStep() {
-        long startTimestamp = east.putDocument(KEY, "a").version().timestamp();
-        east.stepWallClocks(Duration.ofDays(365));
-
-        assertThat(east.putDocument(KEY, "b").version().timestamp()).isEqualTo(startTimestamp + 1);
-        east.runFor(Duration.ofSeconds(11));
-        assertThat(east.putDocument(KEY, "c").version().timestamp())
-                .isGreaterThan(startTimestamp + Duration.ofDays(365).toNanos());
-    }
-
-    @Test
     void refusesOversizedBodyAtOnce() {
         var update = new Update.Put(0, new byte[Limits.MAX_BODY_BYTES + 1]);
 
@@ -218,18 +206,6 @@ class PartitionTest {
         for (int index = 0; index < AdmissionControl.MAX_ACTIVE_REQUESTS; index++) {
             east.submitRequest(new Request.Get(KEY, true));
         }
-    }
-
-    @Test
-    void refusesOnlyLocalWritesWhenDiskIsFull() {
-        var west = new TestSite(Site.WEST);
-        west.putDocument(KEY, "replicated");
-        east.getContext().setFreeDiskBytes(0);
-
-        TestStream.exchangeMutations(east, west);
-
-        assertThat(east.executeRequest(createPut(KEY, "local")).getErrorCode()).isEqualTo(ErrorCode.DISK_FULL);
-        assertThat(east.getBody(KEY)).isEqualTo("replicated");
     }
 
     @Test

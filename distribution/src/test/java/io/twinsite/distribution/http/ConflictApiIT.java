@@ -142,6 +142,42 @@ class ConflictApiIT {
         assertThat(lines.getLast().summary().complete()).isFalse();
     }
 
+    @Test
+    void listsLoserAtItsWritersSiteByDefault() {
+        createConflicts(CLUSTER, List.of("default-scope"), "older", "newer");
+
+        ConflictPage page = east.fetchJson(
+                ApiRequest.get(ApiPaths.CONFLICTS).setParameter("key", "default-scope"), ConflictPage.class);
+
+        assertThat(page.conflicts()).extracting(ConflictJson::lostAt).containsExactly("west");
+    }
+
+    @Test
+    void lastPageDeclaresRecordsThatEarlierPageSkipped() {
+        createConflicts(CLUSTER, List.of("gap-1"), "older", "newer");
+        CLUSTER.getLink().cutLink();
+        for (String key : List.of("gap-2", "gap-3")) {
+            CLUSTER.putDocument("west", key, "older");
+            CLUSTER.putDocument("east", key, "newer");
+        }
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+        var request = ApiRequest.get(ApiPaths.CONFLICTS)
+                .setParameter("key_prefix", "gap-")
+                .setParameter("scope", "all");
+
+        CLUSTER.getLink().cutLink();
+        ConflictPage firstPage = east.fetchJson(request.setParameter("limit", 1), ConflictPage.class);
+        CLUSTER.getLink().healLink();
+        CLUSTER.waitUntilHealthy();
+        ConflictPage lastPage = east.fetchJson(
+                request.setParameter("limit", 10).setParameter("cursor", firstPage.nextCursor()), ConflictPage.class);
+
+        assertThat(firstPage.conflicts()).extracting(ConflictJson::key).containsExactly("gap-2");
+        assertThat(lastPage.conflicts()).extracting(ConflictJson::key).containsExactly("gap-3");
+        assertThat(lastPage.notes()).singleElement().asString().startsWith("an earlier page lacks");
+    }
+
     private List<ConflictExportLine> exportConflicts(Map<String, String> filter) {
         return fetchLines(
                 east,
@@ -150,8 +186,10 @@ class ConflictApiIT {
     }
 
     private static List<ConflictJson> listConflicts(ApiClient client, Map<String, String> filter) {
-        ApiRequest request =
-                ApiRequest.get(ApiPaths.CONFLICTS).setParameters(filter).setParameter("limit", 70);
+        ApiRequest request = ApiRequest.get(ApiPaths.CONFLICTS)
+                .setParameter("scope", "site")
+                .setParameters(filter)
+                .setParameter("limit", 70);
         var conflicts = new ArrayList<ConflictJson>();
         while (true) {
             ConflictPage page = client.fetchJson(request, ConflictPage.class);

@@ -101,6 +101,20 @@ class ConsoleIT {
         });
     }
 
+    @Test
+    void showsUnknownFiguresOfSiteWithoutQuorumAndThenHungNode() {
+        openConsole();
+
+        CLUSTER.getNode("east-2").kill();
+        CLUSTER.getNode("east-3").kill();
+        Conditions.waitUntilAsserted(
+                () -> assertThat(readTexts("#sites .card:first-child dd")).containsOnly("unknown"));
+        CLUSTER.getNode("east-1").pause();
+
+        Conditions.waitUntilAsserted(() ->
+                assertThat(readTexts("#alerts")).singleElement().asString().endsWith("The node does not answer."));
+    }
+
     private static void openConsole() {
         ClusterFile cluster = CLUSTER.getClusterFile();
         String authority =

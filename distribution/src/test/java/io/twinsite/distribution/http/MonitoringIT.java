@@ -4,10 +4,14 @@ import static io.twinsite.distribution.http.ApiAssertions.assertProblem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Key;
+import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ClockOffset;
@@ -16,6 +20,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -57,6 +62,14 @@ class MonitoringIT {
 
         waitForAlert(Alert.Cause.PARTITION_BLOCKED, "waiting for east-2, east-3");
 
+        JsonNode east = client.fetchJson(ApiRequest.get(ApiPaths.STATUS), JsonNode.class)
+                .at("/sites/0");
+        assertThat(List.of("/lock_count", "/replication/drain_seconds", "/nodes/1/disk_free_bytes"))
+                .allMatch(pointer -> east.at(pointer).isNull());
+        assertThat(CLUSTER.runTwinsite("status").stdout()).containsPattern("east -> west +\\w+ +unknown +unknown");
+        assertThat(client.fetchBytes(ApiRequest.get(ApiPaths.METRICS)))
+                .asString(UTF_8)
+                .containsPattern("twinsite_locks\\{.*} NaN");
         assertProblem(client, ApiRequest.get(ApiPaths.READY), ProblemCode.UNAVAILABLE);
         assertThat(client.sendRequest(ApiRequest.get(ApiPaths.HEALTH)).statusCode())
                 .isEqualTo(200);
@@ -70,6 +83,24 @@ class MonitoringIT {
 
         client.fetchBytes(ApiRequest.put(ApiPaths.CLOCK_FAULT).setJsonBody(new ClockOffset(0)));
         CLUSTER.waitUntilHealthy();
+    }
+
+    @Test
+    void monitorRoleReadsStatusAndMetricsButNoDocuments() {
+        ClusterFile cluster = CLUSTER.getClusterFile();
+        var user = CLUSTER.getLocalCluster().getCredentials().getUser(Role.MONITOR);
+        String url = cluster.sites().getFirst().nodes().getFirst().httpUrl().toString();
+
+        assertThat(List.of("/metrics", "/v1/status", "/v1/documents/a", "/v1/conflicts", "/v1/changes"))
+                .map(path -> Commands.runCommand(Commands.createCommand(
+                                "curl",
+                                "-so/dev/null",
+                                "-w%{http_code}",
+                                "-u",
+                                user.username() + ":" + user.password(),
+                                url + path))
+                        .stdout())
+                .containsExactly("200", "200", "403", "403", "403");
     }
 
     private static void waitForAlert(Alert.Cause cause, String expectedText) {

@@ -7,6 +7,7 @@ import io.twinsite.protocol.config.NodeName;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +35,21 @@ class ReplicaRebuildIT {
             Path quarantine = CLUSTER.getLocalCluster()
                     .getDataDirectory(NodeName.parse("east-2"))
                     .resolve("quarantine");
-            assertThat(Files.exists(quarantine)).isEqualTo(script.equals(CORRUPT_LOG));
+            assertThat(Files.exists(quarantine)).isFalse();
+            writers.assertNothingLost(CLUSTER);
+        }
+    }
+
+    @Test
+    void siteKeepsWritesWithDamagedFilesOnEveryNode() {
+        try (var writers = new CheckedWriters(SDK.getCollection("east"))) {
+            CLUSTER.killAndEditDisk("east-1", "echo MANIFEST-9 > \"$1\"/current/engine/rocksdb/CURRENT");
+            CLUSTER.killAndEditDisk("east-2", "rm \"$1\"/current/engine/rocksdb/MANIFEST-*");
+            CLUSTER.killAndEditDisk("east-3", CORRUPT_LOG);
+
+            CLUSTER.startNodes("east-1", "east-2", "east-3");
+            CLUSTER.runTwinsite("cluster", "ok-to-stop", "east-1", "--wait=60s").assertSuccess();
+
             writers.assertNothingLost(CLUSTER);
         }
     }

@@ -2,6 +2,7 @@ package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.kv.ClusterMap;
@@ -36,7 +37,15 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
 
     PartitionBackend() {
         var storage = new MemoryEngine(EngineOptions.createDefault(1, 1)).getShard(0);
-        context = new ShardContext(Site.EAST, this, new SplittableRandom(1), SETTINGS, storage, dictionaries, _ -> {});
+        context = new ShardContext(
+                Site.EAST,
+                this,
+                new SplittableRandom(1),
+                SETTINGS,
+                storage,
+                dictionaries,
+                ClusterVersion.createLatest(),
+                _ -> {});
         partition = new Partition(0, context, this);
         partition.apply(++lastIndex, new byte[0]);
         partition.onLeadershipAcquired(1);

@@ -8,6 +8,7 @@ import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
@@ -15,8 +16,8 @@ import java.util.Arrays;
 
 class PeerFuzzTest {
     private static final int MAX_PAYLOAD_BYTES = 1024;
-    private static final PeerIdentity IDENTITY =
-            new PeerIdentity(new NodeId(Site.EAST, 1), "", "secret".getBytes(UTF_8), null, null);
+    private static final PeerIdentity IDENTITY = new PeerIdentity(
+            new NodeId(Site.EAST, 1), "", ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
 
     @FuzzTest
     void authenticatesNoPeerWithoutTheSecret(FuzzedDataProvider data) {

@@ -78,12 +78,14 @@ public final class SiteReplicas {
                 .count();
     }
 
-    /** Returns the partitions of {@code nodes} that would have no quorum of up-to-date voters without them. */
-    public List<Integer> findPartitionsDependingOn(Set<Integer> nodes) {
+    /** Returns the partitions of {@code nodes} that would have no quorum of up-to-date voters without them and {@code stalledNodes}. */
+    public List<Integer> findPartitionsDependingOn(Set<Integer> nodes, Set<Integer> stalledNodes) {
+        var excludedNodes = new TreeSet<>(nodes);
+        excludedNodes.addAll(stalledNodes);
         return IntStream.range(0, getPartitionCount())
                 .filter(partition -> nodes.stream().anyMatch(getMembership(partition)::isVoter))
                 .filter(partition -> findLeader(partition)
-                        .filter(leader -> hasQuorumWithout(leader, nodes))
+                        .filter(leader -> hasQuorumWithout(leader, excludedNodes))
                         .isEmpty())
                 .boxed()
                 .toList();

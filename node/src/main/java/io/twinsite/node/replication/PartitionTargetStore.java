@@ -12,6 +12,7 @@ import io.twinsite.store.api.Condition;
 import io.twinsite.store.backlog.MissingBodies;
 import io.twinsite.store.replication.InboundStream;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,10 @@ public final class PartitionTargetStore implements TargetStore {
 
     private final InboundStream stream;
     private final MissingBodies missingBodies;
+    private final BooleanSupplier hasDiskSpace;
 
-    public PartitionTargetStore(Partition partition) {
+    public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace) {
+        this.hasDiskSpace = hasDiskSpace;
         this.stream = partition.getInboundStream();
         this.missingBodies = stream.getMissingBodies();
     }
@@ -35,7 +38,9 @@ public final class PartitionTargetStore implements TargetStore {
 
     @Override
     public boolean isClosing() {
-        return stream.isTransferringLeadership();
+        // Mutations that waited for space would block their link, and with it the acknowledgements that trim the
+        // backlog.
+        return !hasDiskSpace.getAsBoolean() || stream.isTransferringLeadership();
     }
 
     @Override

@@ -147,7 +147,8 @@ final class PlacementPlannerTest {
                             false,
                             BlockedCause.NONE,
                             List.of(),
-                            List.of()));
+                            List.of(),
+                            null));
         }
         return PlacementPlanner.planOrders(new SiteReplicas(PARTITION_COUNT, statusesByNode), nodes);
     }

@@ -87,6 +87,7 @@ final class RecoveryPlannerTest {
                 true,
                 cause,
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -17,9 +17,14 @@ class SiteReplicasTest {
 
     @Test
     void countsFollowerTowardQuorumOnlyAfterItsReplay() {
-        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(2))).containsExactly(0);
-        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(3))).isEmpty();
-        assertThat(createReplicas(false).findPartitionsDependingOn(Set.of(2))).isEmpty();
+        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(2), Set.of()))
+                .containsExactly(0);
+        assertThat(createReplicas(true).findPartitionsDependingOn(Set.of(3), Set.of()))
+                .isEmpty();
+        assertThat(createReplicas(false).findPartitionsDependingOn(Set.of(2), Set.of()))
+                .isEmpty();
+        assertThat(createReplicas(false).findPartitionsDependingOn(Set.of(2), /* stalledNodes= */ Set.of(1)))
+                .containsExactly(0);
     }
 
     /** Node 1 leads the only partition, and both followers hold its whole log. */
@@ -35,6 +40,21 @@ class SiteReplicasTest {
 
     private static GroupStatus createStatus(Role role, boolean isRecovering, List<FollowerStatus> followers) {
         return new GroupStatus(
-                0, role, 1, 1, 1, MEMBERSHIP, 1, 1, 1, 1, 1, isRecovering, BlockedCause.NONE, List.of(), followers);
+                0,
+                role,
+                1,
+                1,
+                1,
+                MEMBERSHIP,
+                1,
+                1,
+                1,
+                1,
+                1,
+                isRecovering,
+                BlockedCause.NONE,
+                List.of(),
+                followers,
+                null);
     }
 }

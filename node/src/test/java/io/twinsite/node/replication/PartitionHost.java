@@ -1,5 +1,6 @@
 package io.twinsite.node.replication;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -232,12 +233,14 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
                 pair.storeSettings,
                 engine.getShard(0),
                 new DictionaryRegistry(COMPRESSION, Runnable::run),
+                ClusterVersion.createLatest(),
                 _ -> recordCommittedWrites());
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0]);
         partition.onLeadershipAcquired(partition.getAppliedIndex());
-        replicator.startPartition(0, new PartitionChangeSource(partition), new PartitionTargetStore(partition));
+        replicator.startPartition(
+                0, new PartitionChangeSource(partition), new PartitionTargetStore(partition, () -> true));
     }
 
     // Reading the log also finds the deferred writes that land after their client's leader has gone.

@@ -3,7 +3,7 @@ package io.twinsite.protocol.config;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** What a user may do. Every role may read. */
+/** What a user may do. Each role includes those below it. */
 public enum Role {
     /** Everything, including purge, restore, rewind and recovery. */
     ADMIN,
@@ -11,7 +11,10 @@ public enum Role {
     APPLICATION,
     /** Changes only local attributes. */
     IMPORTER,
-    READ_ONLY;
+    /** Reads documents, conflicts and the change feed. */
+    READ_ONLY,
+    /** Reads status and metrics. */
+    MONITOR;
 
     @JsonValue
     public String getName() {

@@ -6,6 +6,8 @@ public record Alert(Cause cause, String site, String message) {
     public enum Cause {
         SITE_UNREACHABLE,
         NODE_UNREACHABLE,
+        PEER_UNREACHABLE,
+        DISK_STALLED,
         PARTITION_LEADERLESS,
         PARTITION_BLOCKED,
         REPLICA_RECOVERING,
@@ -16,6 +18,7 @@ public record Alert(Cause cause, String site, String message) {
         SITES_MERGING,
         CLOCK_SKEW,
         BACKLOG_BUDGET,
-        DISK_LOW
+        DISK_LOW,
+        DISK_FULL
     }
 }

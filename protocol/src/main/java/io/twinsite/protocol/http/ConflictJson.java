@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param id an opaque, URL-safe encoding of the key and the loser's version
  * @param lostAt the site that holds the record
  * @param detectedAt an RFC 3339 time
+ * @param reason {@code other_site}, {@code lock_holder} or {@code recovery}
  */
-public record ConflictJson(String id, String key, String lostAt, String detectedAt, Loser loser, Winner winner) {
+public record ConflictJson(
+        String id, String key, String lostAt, String detectedAt, String reason, Loser loser, Winner winner) {
     /**
      * The losing write.
      *
@@ -30,6 +32,6 @@ public record ConflictJson(String id, String key, String lostAt, String detected
             long flags,
             Map<String, JsonNode> attributes) {}
 
-    /** The document's version and vector when the loser was rejected. */
+    /** The document's version and vector when the loser was rejected. The timestamp is 0 for a purged delete. */
     public record Winner(VersionJson version, VectorJson vector) {}
 }

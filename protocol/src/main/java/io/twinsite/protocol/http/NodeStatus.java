@@ -1,7 +1,7 @@
 package io.twinsite.protocol.http;
 
 /**
- * The state of one node. If it is not {@code reachable}, {@code version} is empty and every number is 0.
+ * The state of one node. If it is not {@code reachable}, {@code version} is empty and every number is unknown.
  *
  * @param recoveringReplicaCount the replicas that are still catching up or replaying their log
  * @param processCpuMillis user and system CPU time since the process started
@@ -21,7 +21,13 @@ public record NodeStatus(
         long diskFreeBytes,
         long diskTotalBytes,
         long linkSentBytes,
-        long linkReceivedBytes) {
+        long linkReceivedBytes)
+        implements PartialReport {
+    @Override
+    public boolean isLowerBound(String propertyName) {
+        return !reachable;
+    }
+
     public static NodeStatus ofUnreachable(String name) {
         return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     }

@@ -17,4 +17,10 @@ public record PartitionSummary(
         long backlogCount,
         long deferredWriteCount,
         long conflictCount,
-        long documentCount) {}
+        long documentCount)
+        implements PartialReport {
+    @Override
+    public boolean isLowerBound(String propertyName) {
+        return leader == null;
+    }
+}

@@ -22,4 +22,10 @@ public record SiteStatus(
         long conflictCount,
         ReplicationSummary replication,
         List<PartitionSummary> worstPartitions,
-        List<NodeStatus> nodes) {}
+        List<NodeStatus> nodes)
+        implements PartialReport {
+    @Override
+    public boolean isLowerBound(String propertyName) {
+        return !propertyName.equals("serving_partition_count") && !replication.complete();
+    }
+}

@@ -25,7 +25,7 @@ public interface TargetStore {
      */
     void openStream(StreamOffer offer, Consumer<StreamPosition> callback);
 
-    /** Returns whether the partition is about to be stopped, so that its stream should move to the next leader. */
+    /** Returns whether the partition is about to be stopped or has no disk space, so that its source must open the stream again. */
     boolean isClosing();
 
     /** Returns whether the store is too far behind to take more. Mutations then wait, and flow control stops the source. */

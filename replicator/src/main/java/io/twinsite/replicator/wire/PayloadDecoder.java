@@ -53,8 +53,10 @@ public final class PayloadDecoder {
             case WireFormat.BATCH -> readBatch(partition, messages.readCount() + 1);
             case WireFormat.ACKNOWLEDGEMENT -> readAcknowledgement(partition);
             case WireFormat.OPEN -> new Message.Open(partition, messages.readLong(), StreamOffer.readFrom(messages));
+            case WireFormat.OPENED_WITH_REVERSE_SEQUENCE ->
+                new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages, true));
             case WireFormat.OPENED ->
-                new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages));
+                new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages, false));
             case WireFormat.CLOSED -> new Message.Closed(partition);
             case WireFormat.BODIES -> readBodies(partition);
             case WireFormat.BODY_REQUEST -> readBodyRequest(partition);

@@ -49,7 +49,11 @@ public final class PayloadEncoder {
                 open.offer().writeTo(messages);
             }
             case Message.Opened opened -> {
-                writeType(WireFormat.OPENED, opened.partition());
+                writeType(
+                        opened.position().hasReverseSequence()
+                                ? WireFormat.OPENED_WITH_REVERSE_SEQUENCE
+                                : WireFormat.OPENED,
+                        opened.partition());
                 messages.writeLong(opened.nonce());
                 opened.position().writeTo(messages);
             }

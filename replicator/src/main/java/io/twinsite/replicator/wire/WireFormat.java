@@ -27,6 +27,9 @@ final class WireFormat {
     static final int PING = 10;
     static final int PONG = 11;
 
+    /** As {@link #OPENED}, followed by the reverse sequence. Sent only to a source whose offer asks for that. */
+    static final int OPENED_WITH_REVERSE_SEQUENCE = 12;
+
     /** A message starts with the varint {@code partition << TYPE_BITS | type}: two bytes for 1,024 partitions. */
     static final int TYPE_BITS = 4;
 

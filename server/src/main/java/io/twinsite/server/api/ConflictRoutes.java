@@ -10,6 +10,7 @@ import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
+import io.twinsite.server.conflict.ConflictCursor;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.conflict.ConflictQuery;
 import io.twinsite.server.http.ApiException;
@@ -22,10 +23,10 @@ import io.twinsite.store.api.ConflictFilter;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -64,25 +65,28 @@ final class ConflictRoutes {
 
     private ApiResponse listConflicts(ApiRequest request) {
         Parameters parameters = request.parameters();
-        ConflictQuery query = parseQuery(parameters);
-        byte[] cursor =
-                parameters.findValue("cursor", Base64.getUrlDecoder()::decode).orElse(null);
+        ConflictQuery query = parseQuery(parameters, "all", "site");
+        Optional<ConflictCursor> cursor = parameters.findValue("cursor", ConflictCursor::parse);
         ConflictLog.Page page = conflictLog.readPage(
-                query, cursor, parameters.getPositiveInt("limit", ConflictPage.DEFAULT_LIMIT, ConflictPage.MAX_LIMIT));
+                query,
+                cursor.map(ConflictCursor::position).orElse(null),
+                parameters.getPositiveInt("limit", ConflictPage.DEFAULT_LIMIT, ConflictPage.MAX_LIMIT));
         if (query.getSites().size() == 1 && !query.getNotes().isEmpty()) {
             throw new ApiException(
                     ProblemCode.UNAVAILABLE, query.getNotes().getFirst() + "; scope=all returns the reachable records");
         }
+        var notes = new ArrayList<>(query.getNotes());
+        if (cursor.filter(ConflictCursor::hasGap).isPresent()) {
+            notes.add(ConflictCursor.GAP_NOTE);
+        }
         return ApiResponse.ofJson(new ConflictPage(
                 page.conflicts().stream().map(JsonViews::toConflictJson).toList(),
-                page.nextCursor() == null
-                        ? null
-                        : Base64.getUrlEncoder().withoutPadding().encodeToString(page.nextCursor()),
-                query.getNotes()));
+                page.nextCursor() == null ? null : new ConflictCursor(page.nextCursor(), !notes.isEmpty()).toString(),
+                notes));
     }
 
     private ApiResponse exportConflicts(ApiRequest request) {
-        ConflictQuery query = parseQuery(request.parameters());
+        ConflictQuery query = parseQuery(request.parameters(), "all", "site");
         return ApiResponse.ofJsonLines(stream -> {
             var countsByBodyState = new EnumMap<ConflictRecord.BodyState, Long>(ConflictRecord.BodyState.class);
             conflictLog.scanConflicts(query, conflicts -> {
@@ -124,7 +128,7 @@ final class ConflictRoutes {
         if (request.parameters().findValue("until", Function.identity()).isEmpty()) {
             throw ApiException.ofInvalidRequest("a purge needs the parameter until; until=0s purges up to now");
         }
-        ConflictQuery query = parseQuery(request.parameters());
+        ConflictQuery query = parseQuery(request.parameters(), "site", "all");
         long purgedCount = conflictLog.purgeConflicts(query);
         if (!query.getNotes().isEmpty()) {
             throw new ApiException(
@@ -135,14 +139,15 @@ final class ConflictRoutes {
         return ApiResponse.ofJson(new PurgeResult(purgedCount));
     }
 
-    private ConflictQuery parseQuery(Parameters parameters) {
+    /** The first of {@code scopes} is the default. */
+    private ConflictQuery parseQuery(Parameters parameters, String... scopes) {
         var filter = new ConflictFilter(
                 parameters.findKey("key").orElse(null),
                 parameters.findKey("key_prefix").orElse(null),
                 parameters.findValue("origin", Site::fromName).orElse(null),
                 parameters.findValue("since", this::parseTime).orElse(0L),
                 parameters.findValue("until", this::parseTime).orElse(Long.MAX_VALUE));
-        boolean includesBothSites = parameters.getChoice("scope", "site", "all").equals("all");
+        boolean includesBothSites = parameters.getChoice("scope", scopes).equals("all");
         return new ConflictQuery(filter, includesBothSites ? List.of(Site.values()) : List.of(localSite));
     }
 

@@ -12,6 +12,7 @@ import io.twinsite.server.http.HttpLimits;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.replication.ReplicationRoutes;
+import io.twinsite.server.status.HealthCollector;
 import io.twinsite.server.status.StatusCollector;
 import io.twinsite.server.status.StatusRoutes;
 import io.twinsite.server.verify.VerifyRoutes;
@@ -39,6 +40,8 @@ public final class HttpApi {
         var conflictLog = new ConflictLog(services, router, replicas);
         var statusCollector = new StatusCollector(services);
 
+        var health = new HealthCollector(services);
+
         var routes = new ArrayList<Route>();
         routes.addAll(new DocumentRoutes(documents).getRoutes());
         routes.addAll(new VerdictRoutes(services, router, replicas, documents).getRoutes());
@@ -46,10 +49,10 @@ public final class HttpApi {
         routes.addAll(new ConflictRoutes(site, services.clock(), conflictLog).getRoutes());
         routes.addAll(new RestoreRoutes(site, documents, conflictLog).getRoutes());
         routes.addAll(new ChangeFeedRoutes(services, router, replicas).getRoutes());
-        routes.addAll(new StatusRoutes(services, statusCollector).getRoutes());
+        routes.addAll(new StatusRoutes(services, statusCollector, health).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());
         routes.addAll(new ReplicationRoutes(services, router, replicas).getRoutes());
-        routes.addAll(membership.getRoutes());
+        routes.addAll(membership.getRoutes(health::findStalledNodes));
         routes.addAll(new SiteListRoutes(services).getRoutes());
         routes.addAll(new FaultRoutes(services).getRoutes());
         routes.addAll(StaticRoutes.getRoutes());

@@ -15,6 +15,7 @@ import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.store.api.Response;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -54,6 +55,7 @@ final class JsonViews {
                 conflict.key().toString(),
                 conflict.lostAt().getName(),
                 formatTime(conflict.detectedMillis()),
+                conflict.reason().name().toLowerCase(Locale.ROOT),
                 loser,
                 winner);
     }

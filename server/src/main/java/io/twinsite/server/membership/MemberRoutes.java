@@ -22,6 +22,7 @@ import io.twinsite.server.security.Permission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,7 +32,8 @@ record MemberRoutes(
         MemberRegistry registry,
         MemberExchange exchange,
         ReplicaControl control,
-        PlacementCoordinator coordinator) {
+        PlacementCoordinator coordinator,
+        Supplier<Set<Integer>> stalledNodes) {
     List<Route> getRoutes() {
         return List.of(
                 new Route(GET, ApiPaths.CLUSTER_NODES, Permission.READ, _ -> ApiResponse.ofJson(describeSite())),
@@ -90,7 +92,7 @@ record MemberRoutes(
                         names -> Stream.of(names.split(",", -1))
                                 .map(this::parseNode)
                                 .collect(Collectors.toSet()));
-        List<Integer> partitions = control.collectReplicas().findPartitionsDependingOn(nodes);
+        List<Integer> partitions = control.collectReplicas().findPartitionsDependingOn(nodes, stalledNodes.get());
         return ApiResponse.ofJson(new StopCheck(partitions.isEmpty(), partitions));
     }
 

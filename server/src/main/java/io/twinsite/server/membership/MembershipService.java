@@ -10,7 +10,9 @@ import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,9 +44,11 @@ public final class MembershipService {
         drain = new LeadershipDrain(services.shards());
     }
 
-    public List<Route> getRoutes() {
+    /** {@code stalledNodes} returns the nodes of this site that cannot sync. */
+    public List<Route> getRoutes(Supplier<Set<Integer>> stalledNodes) {
         return Stream.concat(
-                        new MemberRoutes(services, registry, exchange, control, coordinator).getRoutes().stream(),
+                        new MemberRoutes(services, registry, exchange, control, coordinator, stalledNodes)
+                                .getRoutes().stream(),
                         new RecoveryRoutes(services, control).getRoutes().stream())
                 .toList();
     }

@@ -28,7 +28,13 @@ public final class ClusterMembers {
     }
 
     public List<NodeId> getNodeIds(Site site) {
-        return membersById.keySet().stream().filter(id -> id.site() == site).toList();
+        return getNodeIds(List.of(site));
+    }
+
+    public List<NodeId> getNodeIds(List<Site> sites) {
+        return membersById.keySet().stream()
+                .filter(id -> sites.contains(id.site()))
+                .toList();
     }
 
     public List<Member> getMembers(Site site) {

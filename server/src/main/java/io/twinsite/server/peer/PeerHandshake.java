@@ -2,6 +2,7 @@ package io.twinsite.server.peer;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.node.NodeId;
 import io.twinsite.protocol.kv.ScramKeys;
@@ -38,6 +39,7 @@ final class PeerHandshake {
         identity.self().writeTo(writer);
         writer.writeString(identity.clusterSettings());
         writer.writeBytes(nonce);
+        writer.writeByte(ClusterVersion.LATEST);
         localGreeting = writer.toByteArray();
     }
 
@@ -74,6 +76,15 @@ final class PeerHandshake {
         }
         if (peer.equals(identity.self()) || (dialedPeer != null && !dialedPeer.equals(peer))) {
             throw new MalformedDataException("unexpected peer: name=%s, dialed_name=%s".formatted(peer, dialedPeer));
+        }
+        // The greeting of releases 0.1.0 and 0.1.1 ends with the nonce.
+        greeting.readBytes();
+        int peerVersion = greeting.hasRemaining() ? greeting.readByte() : ClusterVersion.V1;
+        int activeVersion = identity.clusterVersion().getActiveVersion();
+        if (peerVersion < activeVersion) {
+            throw new MalformedDataException(
+                    "the peer must be upgraded: name=%s, supported_version=%d, cluster_version=%d"
+                            .formatted(peer, peerVersion, activeVersion));
         }
         return peer;
     }

@@ -1,6 +1,7 @@
 package io.twinsite.server.peer;
 
 import io.netty.handler.ssl.SslContext;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
@@ -17,16 +18,18 @@ import org.jspecify.annotations.Nullable;
 public record PeerIdentity(
         NodeId self,
         String clusterSettings,
+        ClusterVersion clusterVersion,
         byte[] secret,
         @Nullable SslContext serverTls,
         @Nullable SslContext clientTls) {
 
-    public static PeerIdentity fromConfig(NodeConfig config, Credentials credentials) {
+    public static PeerIdentity fromConfig(NodeConfig config, Credentials credentials, ClusterVersion clusterVersion) {
         TlsFiles tls = config.tls();
         return new PeerIdentity(
                 ClusterMembers.toNodeId(config.name()),
                 "cluster_id=%s partition_count=%d shard_count=%d"
                         .formatted(config.clusterId(), config.partitionCount(), config.shardCount()),
+                clusterVersion,
                 credentials.peerSecret().getBytes(StandardCharsets.UTF_8),
                 tls == null
                         ? null

@@ -2,7 +2,9 @@ package io.twinsite.server.security;
 
 /** A class of operations that a role may perform. */
 public enum Permission {
-    /** Reading documents, conflicts, the change feed and status. */
+    /** Reading status and metrics. */
+    MONITOR,
+    /** Reading documents, conflicts and the change feed. */
     READ,
     /** Changing the local attributes of an existing document. */
     IMPORT,

@@ -9,8 +9,10 @@ public record Principal(String name, Role role) {
         return switch (role) {
             case ADMIN -> true;
             case APPLICATION -> permission != Permission.ADMINISTER;
-            case IMPORTER -> permission == Permission.READ || permission == Permission.IMPORT;
-            case READ_ONLY -> permission == Permission.READ;
+            case IMPORTER ->
+                permission == Permission.MONITOR || permission == Permission.READ || permission == Permission.IMPORT;
+            case READ_ONLY -> permission == Permission.MONITOR || permission == Permission.READ;
+            case MONITOR -> permission == Permission.MONITOR;
         };
     }
 

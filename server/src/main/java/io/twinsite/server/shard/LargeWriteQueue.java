@@ -109,7 +109,7 @@ final class LargeWriteQueue {
         return windowUsedBytes < WINDOW_BYTES || getBodyBytes(request) < MIN_LARGE_BODY_BYTES;
     }
 
-    private static int estimateHeapBytes(Request request) {
+    static int estimateHeapBytes(Request request) {
         boolean editsAttributes = request instanceof Request.Write write && write.update() instanceof Update.Edit;
         return getBodyBytes(request) + (editsAttributes ? Limits.MAX_ATTRIBUTE_BYTES : REQUEST_OVERHEAD_BYTES);
     }

@@ -16,10 +16,16 @@ final class PrefetchQueue {
     /** Beyond this, requests run at once and wait for the disk, which slows the reading of sockets. */
     static final int MAX_WAITING_COUNT = 4096;
 
+    /** Limits the requests' size in the same way, because no other budget counts a body while it waits here. */
+    static final int MAX_WAITING_BYTES = 32 << 20;
+
+    private record WaitingRequest(Runnable action, int sizeBytes) {}
+
     private final BiPredicate<Key, Runnable> prefetcher;
     private final Executor shardExecutor;
-    private final Map<Key, List<Runnable>> waitingByKey = new HashMap<>();
+    private final Map<Key, List<WaitingRequest>> waitingByKey = new HashMap<>();
     private int waitingCount;
+    private int waitingBytes;
 
     /** {@code prefetcher} behaves as {@link io.twinsite.storage.DocumentTable#prefetchDocument}. */
     PrefetchQueue(BiPredicate<Key, Runnable> prefetcher, Executor shardExecutor) {
@@ -27,13 +33,14 @@ final class PrefetchQueue {
         this.shardExecutor = shardExecutor;
     }
 
-    void runWhenLoaded(Key key, Runnable request) {
-        if (waitingCount >= MAX_WAITING_COUNT) {
+    void runWhenLoaded(Key key, int sizeBytes, Runnable request) {
+        if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key);
             request.run();
         } else if (waitingByKey.containsKey(key)
                 || prefetcher.test(key, () -> shardExecutor.execute(() -> runWaitingRequests(key)))) {
-            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(request);
+            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new WaitingRequest(request, sizeBytes));
+            waitingBytes += sizeBytes;
             waitingCount++;
         } else {
             request.run();
@@ -41,10 +48,13 @@ final class PrefetchQueue {
     }
 
     private void runWaitingRequests(Key key) {
-        List<Runnable> requests = waitingByKey.remove(key);
+        List<WaitingRequest> requests = waitingByKey.remove(key);
         if (requests != null) {
             waitingCount -= requests.size();
-            requests.forEach(Runnable::run);
+            for (WaitingRequest request : requests) {
+                waitingBytes -= request.sizeBytes();
+                request.action().run();
+            }
         }
     }
 }

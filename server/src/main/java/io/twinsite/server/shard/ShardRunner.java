@@ -79,8 +79,10 @@ public final class ShardRunner implements PeerListener {
 
     void submitRequest(Request request, Consumer<Response> callback) {
         if (eventLoop.inEventLoop()) {
-            deliverInput(() ->
-                    prefetchQueue.runWhenLoaded(request.key(), () -> largeWrites.submitRequest(request, callback)));
+            deliverInput(() -> prefetchQueue.runWhenLoaded(
+                    request.key(),
+                    LargeWriteQueue.estimateHeapBytes(request),
+                    () -> largeWrites.submitRequest(request, callback)));
         } else {
             eventLoop.execute(() -> submitRequest(request, callback));
         }

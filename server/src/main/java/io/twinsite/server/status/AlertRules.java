@@ -15,6 +15,7 @@ final class AlertRules {
     private static final long MAX_HEALTHY_LAG_MILLIS = 10_000;
     private static final long BUDGET_WARNING_SECONDS = 3600;
     private static final double MIN_FREE_DISK_FRACTION = 0.05;
+    private static final long DISK_WARNING_SECONDS = TimeUnit.DAYS.toSeconds(1);
     private static final int MAX_LISTED_PARTITIONS = 8;
 
     private final SiteReport site;
@@ -93,7 +94,7 @@ final class AlertRules {
     }
 
     private void checkClocks() {
-        if (Math.abs(replication.clockSkewMillis()) > skewBoundMillis) {
+        if (replication.clockSkewMillis() != null && Math.abs(replication.clockSkewMillis()) > skewBoundMillis) {
             addSkewAlert("the other site's clocks differ from this site's", replication.clockSkewMillis());
         }
         for (NodeReport node : site.getNodeReports()) {
@@ -117,7 +118,20 @@ final class AlertRules {
         }
         for (NodeReport node : site.getNodeReports()) {
             NodeReport.Resources resources = node.resources();
-            if (resources.diskFreeBytes() < resources.diskTotalBytes() * MIN_FREE_DISK_FRACTION) {
+            NodeReport.DiskState disk = resources.disk();
+            if (disk != null && disk.full()) {
+                addAlert(
+                        Cause.DISK_FULL,
+                        "the disk of %s is full: free_bytes=%d, reserve_bytes=%d"
+                                .formatted(node.node(), resources.diskFreeBytes(), disk.reserveBytes()));
+            } else if (disk != null
+                    && disk.secondsUntilFull() != null
+                    && disk.secondsUntilFull() < DISK_WARNING_SECONDS) {
+                addAlert(
+                        Cause.DISK_LOW,
+                        "the disk of %s is filling: remaining_seconds=%d, free_bytes=%d"
+                                .formatted(node.node(), disk.secondsUntilFull(), resources.diskFreeBytes()));
+            } else if (resources.diskFreeBytes() < resources.diskTotalBytes() * MIN_FREE_DISK_FRACTION) {
                 addAlert(
                         Cause.DISK_LOW,
                         "the disk of %s is nearly full: free_bytes=%d, total_bytes=%d"

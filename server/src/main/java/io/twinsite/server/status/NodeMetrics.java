@@ -34,9 +34,14 @@ final class NodeMetrics {
                 "site", report.node().site().getName(), "node", report.node().toString());
     }
 
-    static MetricSnapshots createSnapshots(NodeReport report) {
+    static MetricSnapshots createSnapshots(NodeReport report, NodeHealth health) {
         var metrics = new NodeMetrics(report);
         metrics.addNodeMetrics();
+        metrics.addGauge("disk_stall_seconds", "Age of the oldest unfinished sync.", health.diskStallMillis() / 1e3);
+        metrics.addGauge(
+                "disconnected_peers",
+                "Nodes of either site to which the node has no connection.",
+                health.disconnectedPeers().size());
         metrics.addStoreMetrics();
         metrics.addReplicationMetrics();
         metrics.addLinkMetrics();
@@ -63,6 +68,16 @@ final class NodeMetrics {
                         report.shards().stream(), shard -> shard.blockedGroups().size()));
         addGauge("disk_free_bytes", "Free space for the data directory.", status.diskFreeBytes());
         addGauge("disk_size_bytes", "Size of the data directory's file system.", status.diskTotalBytes());
+        NodeReport.DiskState disk = report.resources().disk();
+        if (disk != null) {
+            addGauge("disk_reserve_bytes", "Free space below which the disk counts as full.", disk.reserveBytes());
+            addGauge(
+                    "disk_time_until_full_seconds",
+                    "Estimated time until the disk is full; 0 if it is, and NaN without an estimate.",
+                    disk.secondsUntilFull() == null
+                            ? Double.NaN
+                            : disk.secondsUntilFull().doubleValue());
+        }
         addGauge(
                 "engine_size_bytes",
                 "Disk space of the document engine.",
@@ -94,15 +109,15 @@ final class NodeMetrics {
     }
 
     private void addReplicationMetrics() {
-        addGauge(
+        addLeaderGauge(
                 "replication_lag_seconds",
                 "Age of the oldest unresolved write.",
                 report.streamBacklogs().mapToLong(StreamStatus::lagMillis).max().orElse(0) / 1e3);
-        addGauge(
+        addLeaderGauge(
                 "replication_backlog_mutations",
                 "Unacknowledged mutations.",
                 sumValues(report.streamBacklogs(), StreamStatus::backlogCount));
-        addGauge("replication_backlog_bytes", "Size of the unacknowledged mutations.", report.sumBacklogBytes());
+        addLeaderGauge("replication_backlog_bytes", "Size of the unacknowledged mutations.", report.sumBacklogBytes());
         addGauge(
                 "replication_backlog_disk_bytes",
                 "Budget used by all replicas' backlogs.",
@@ -149,14 +164,17 @@ final class NodeMetrics {
                 "Highest round-trip time of the links in use.",
                 report.streamLinks()
                                 .filter(LinkStatus::inUse)
-                                .mapToLong(LinkStatus::roundTripMicros)
+                                .mapToDouble(LinkStatus::roundTripMicros)
+                                .filter(micros -> micros > 0)
                                 .max()
-                                .orElse(0)
+                                .orElse(Double.NaN)
                         / 1e6);
         addGauge(
                 "site_clock_skew_seconds",
                 "The other site's clock minus the node's.",
-                ReplicationEstimates.computeSiteSkewMillis(List.of(report)) / 1e3);
+                ReplicationEstimates.computeSiteSkewMillis(List.of(report))
+                        .map(millis -> millis / 1e3)
+                        .orElse(Double.NaN));
     }
 
     private long countStreams(StreamState state) {
@@ -164,10 +182,17 @@ final class NodeMetrics {
     }
 
     private void addPartitionGauge(String name, String subject, ToLongFunction<PartitionStatus> getter) {
-        addGauge(
+        addLeaderGauge(
                 name,
                 subject + " in the partitions that the node leads.",
                 sumValues(report.streamLedPartitions().map(ShardReport.LedPartition::status), getter));
+    }
+
+    /** Reports NaN instead of zero while a replica knows no leader, because no node counts that partition. */
+    private void addLeaderGauge(String name, String help, Number value) {
+        boolean isComplete =
+                report.shards().stream().allMatch(shard -> shard.blockedGroups().isEmpty());
+        addGauge(name, help, isComplete || value.doubleValue() != 0 ? value.doubleValue() : Double.NaN);
     }
 
     private void addGauge(String name, String help, Number value) {

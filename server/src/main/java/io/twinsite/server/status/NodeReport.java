@@ -7,9 +7,18 @@ import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's state at one instant. */
 public record NodeReport(NodeId node, Resources resources, Rates rates, List<ShardReport> shards) {
+    /**
+     * How close a disk is to its reserve. Nodes before 0.2.0 do not report it.
+     *
+     * @param secondsUntilFull null if there is no estimate
+     */
+    public record DiskState(
+            boolean full, long reserveBytes, @Nullable Long secondsUntilFull) {}
+
     /** The state of the process and its disk. */
     public record Resources(
             String version,
@@ -20,7 +29,8 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
             long diskTotalBytes,
             long engineBytes,
             long walBytes,
-            long backlogBudgetBytes) {}
+            long backlogBudgetBytes,
+            @Nullable DiskState disk) {}
 
     /** Averages over the last few seconds. */
     public record Rates(

@@ -1,6 +1,8 @@
 package io.twinsite.server.status;
 
 import io.twinsite.node.Shard;
+import io.twinsite.node.space.DiskMonitor;
+import io.twinsite.node.space.SpaceLevel;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
@@ -18,6 +20,7 @@ final class RateSampler {
     private static final int MAX_SAMPLE_COUNT = 6;
 
     private final Deque<Sample> samples = new ArrayDeque<>();
+    private final DiskForecast diskForecast = new DiskForecast();
 
     private record ShardTotals(long linkBytes, long backlogBytes, long budgetUsedBytes, long futureTimestampCount) {}
 
@@ -28,12 +31,24 @@ final class RateSampler {
             try {
                 while (true) {
                     Blocking.sleepFor(SAMPLE_INTERVAL);
+                    DiskMonitor disk = services.storage().getDiskMonitor();
+                    diskForecast.recordSample(
+                            System.nanoTime(),
+                            disk.getFreeBytes() - disk.getReserve().reserveBytes());
                     recordSample(Blocking.awaitResult(services.shards().callAllShards(RateSampler::readTotals)));
                 }
             } catch (RejectedExecutionException stopped) {
                 // The shards have shut down.
             }
         });
+    }
+
+    NodeReport.DiskState describeDisk(DiskMonitor disk) {
+        boolean isFull = disk.getLevel() != SpaceLevel.AVAILABLE;
+        return new NodeReport.DiskState(
+                isFull,
+                disk.getReserve().reserveBytes(),
+                isFull ? Long.valueOf(0) : diskForecast.estimateSecondsUntilFull());
     }
 
     synchronized NodeReport.Rates getRates() {

@@ -7,6 +7,7 @@ import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class ReplicationEstimates {
                 nodes.stream().flatMap(NodeReport::streamSenders).toList();
         return new ReplicationSummary(
                 getLinkState(site),
+                site.isComplete(),
                 backlogs.stream().mapToLong(StreamStatus::lagMillis).max().orElse(0),
                 backlogs.stream().mapToLong(StreamStatus::backlogCount).sum(),
                 backlogs.stream().mapToLong(StreamStatus::backlogBytes).sum(),
@@ -34,11 +36,13 @@ final class ReplicationEstimates {
                         .mapToDouble(node -> node.rates().linkBytesPerSecond())
                         .sum()),
                 senders.stream().mapToLong(Outbound::limitBytesPerSecond).max().orElse(0) * Byte.SIZE,
-                computeSiteSkewMillis(nodes),
-                roundFiniteSeconds(nodes.stream()
-                        .mapToDouble(ReplicationEstimates::estimateDrainSeconds)
-                        .max()
-                        .orElse(Double.POSITIVE_INFINITY)),
+                computeSiteSkewMillis(nodes).orElse(null),
+                !site.isComplete()
+                        ? null
+                        : roundFiniteSeconds(nodes.stream()
+                                .mapToDouble(ReplicationEstimates::estimateDrainSeconds)
+                                .max()
+                                .orElse(Double.POSITIVE_INFINITY)),
                 roundFiniteSeconds(nodes.stream()
                         .mapToDouble(ReplicationEstimates::estimateBudgetSeconds)
                         .min()
@@ -46,14 +50,14 @@ final class ReplicationEstimates {
     }
 
     /** Returns the median skew of the links in use, which one node's wrong clock does not move. */
-    static long computeSiteSkewMillis(List<NodeReport> nodes) {
+    static Optional<Long> computeSiteSkewMillis(List<NodeReport> nodes) {
         long[] skews = nodes.stream()
                 .flatMap(NodeReport::streamLinks)
                 .filter(link -> link.inUse() && link.roundTripMicros() > 0)
                 .mapToLong(LinkStatus::clockSkewMillis)
                 .sorted()
                 .toArray();
-        return skews.length == 0 ? 0 : skews[skews.length / 2];
+        return skews.length == 0 ? Optional.empty() : Optional.of(skews[skews.length / 2]);
     }
 
     private static LinkState getLinkState(SiteReport site) {

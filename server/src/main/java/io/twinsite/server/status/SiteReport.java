@@ -69,6 +69,11 @@ public final class SiteReport {
         return sumPartitions(status -> status.recoveryState() == RecoveryState.NONE ? 0 : 1);
     }
 
+    /** Returns whether the leader of every partition answered. */
+    boolean isComplete() {
+        return leaders.size() == partitionCount;
+    }
+
     List<NodeReport> getNodeReports() {
         return List.copyOf(reportsByNode.values());
     }

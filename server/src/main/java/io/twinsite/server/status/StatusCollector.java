@@ -4,40 +4,43 @@ import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
-import io.twinsite.server.gateway.Procedure;
-import io.twinsite.server.peer.RpcException;
+import io.twinsite.server.gateway.NodePoll;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 
 /** Collects reports from the nodes of both sites, with one concurrent call to each. */
 public final class StatusCollector {
-    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
     private static final String VERSION =
             Objects.requireNonNullElse(StatusCollector.class.getPackage().getImplementationVersion(), "development");
 
     private final NodeServices services;
     private final RateSampler rateSampler = new RateSampler();
-    private final Procedure<NodeId, NodeReport> reportProcedure;
+    private final NodePoll<NodeReport> poll;
 
     public StatusCollector(NodeServices services) {
         this.services = services;
-        this.reportProcedure =
-                new Procedure<>(services, "status.report", NodeId.class, NodeReport.class, _ -> createLocalReport());
+        this.poll =
+                NodePoll.register(services, "status.report", NodeReport.class, REPORT_TIMEOUT, this::createLocalReport);
         rateSampler.startSampling(services);
     }
 
     /** Returns the report of each of {@code sites}, in order. */
     public List<SiteReport> collectReports(List<Site> sites) {
-        return Blocking.mapConcurrently(sites, site -> {
-            List<NodeId> members = services.members().getNodeIds(site);
-            List<NodeReport> reports = Blocking.mapConcurrently(members, this::fetchReport).stream()
-                    .flatMap(Optional::stream)
-                    .toList();
-            return new SiteReport(site, services.config().partitionCount(), members, reports);
-        });
+        Collection<NodeReport> allReports =
+                poll.collectReports(services.members().getNodeIds(sites)).values();
+        return sites.stream()
+                .map(site -> {
+                    List<NodeId> members = services.members().getNodeIds(site);
+                    List<NodeReport> reports = allReports.stream()
+                            .filter(report -> report.node().site() == site)
+                            .toList();
+                    return new SiteReport(site, services.config().partitionCount(), members, reports);
+                })
+                .toList();
     }
 
     NodeReport createLocalReport() {
@@ -55,16 +58,9 @@ public final class StatusCollector {
                 storage.getTotalDiskBytes(),
                 storage.getEngineBytes(),
                 storage.getWalBytes(),
-                services.config().tuning().backlogDiskBudget().bytes());
+                services.config().tuning().computeBacklogBudgetBytes(storage.getTotalDiskBytes()),
+                rateSampler.describeDisk(storage.getDiskMonitor()));
         List<ShardReport> shards = Blocking.awaitResult(services.shards().callAllShards(ShardReport::fromShard));
         return new NodeReport(services.self(), resources, rateSampler.getRates(), shards);
-    }
-
-    private Optional<NodeReport> fetchReport(NodeId node) {
-        try {
-            return Optional.of(reportProcedure.callNode(node, node, REPORT_TIMEOUT));
-        } catch (RpcException unreachable) {
-            return Optional.empty();
-        }
     }
 }

@@ -15,6 +15,7 @@ import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.PartitionList;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.NodeServices;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -24,8 +25,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The status, metrics, liveness and readiness endpoints. */
@@ -35,12 +39,15 @@ public final class StatusRoutes {
 
     private final NodeServices services;
     private final StatusCollector collector;
+    private final HealthCollector health;
     private final PrometheusRegistry registry = new PrometheusRegistry();
 
-    public StatusRoutes(NodeServices services, StatusCollector collector) {
+    public StatusRoutes(NodeServices services, StatusCollector collector, HealthCollector health) {
+        this.health = health;
         this.services = services;
         this.collector = collector;
-        registry.register((MultiCollector) () -> NodeMetrics.createSnapshots(collector.createLocalReport()));
+        registry.register((MultiCollector)
+                () -> NodeMetrics.createSnapshots(collector.createLocalReport(), health.measureLocalHealth()));
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
@@ -48,24 +55,27 @@ public final class StatusRoutes {
 
     public List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, ApiPaths.STATUS, Permission.READ, this::getStatus, "scope"),
-                new Route(HttpMethod.GET, ApiPaths.PARTITIONS, Permission.READ, this::listPartitions, "scope"),
-                new Route(HttpMethod.GET, ApiPaths.METRICS, Permission.READ, _ -> getMetrics()),
+                new Route(HttpMethod.GET, ApiPaths.STATUS, Permission.MONITOR, this::getStatus, "scope"),
+                new Route(HttpMethod.GET, ApiPaths.PARTITIONS, Permission.MONITOR, this::listPartitions, "scope"),
+                new Route(HttpMethod.GET, ApiPaths.METRICS, Permission.MONITOR, _ -> getMetrics()),
                 new Route(HttpMethod.GET, ApiPaths.HEALTH, null, _ -> ApiResponse.ofJson(Map.of("status", "alive"))),
                 new Route(HttpMethod.GET, ApiPaths.READY, null, _ -> checkReadiness()),
                 new Route(
                         HttpMethod.GET,
                         SDK_BUCKET_PATH,
                         Permission.READ,
-                        _ -> ApiResponse.ofJson(Map.of("nodes", List.of(Map.of("status", "healthy"))))));
+                        _ -> ApiResponse.ofJson(SdkBucketSettings.createJson(services))));
     }
 
     private ApiResponse getStatus(ApiRequest request) {
-        List<SiteReport> sites = collectReports(request);
+        List<Site> scope = parseScope(request);
+        var healthAlerts = CompletableFuture.supplyAsync(() -> health.findAlerts(scope), Thread::startVirtualThread);
+        List<SiteReport> sites = collector.collectReports(scope);
         Duration clockSkewBound = services.config().tuning().clockSkewBound();
         List<Alert> alerts = sites.stream()
                 .flatMap(site -> AlertRules.findAlerts(site, clockSkewBound).stream())
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        alerts.addAll(Blocking.awaitResult(healthAlerts));
         return ApiResponse.ofJson(new ClusterStatus(
                 services.self().toString(),
                 alerts.isEmpty(),
@@ -74,7 +84,7 @@ public final class StatusRoutes {
     }
 
     private ApiResponse listPartitions(ApiRequest request) {
-        return ApiResponse.ofJson(new PartitionList(collectReports(request).stream()
+        return ApiResponse.ofJson(new PartitionList(collector.collectReports(parseScope(request)).stream()
                 .filter(site -> !site.getNodeReports().isEmpty())
                 .flatMap(site -> site.summarizePartitions().stream())
                 .toList()));
@@ -106,12 +116,11 @@ public final class StatusRoutes {
         return ApiResponse.ofJson(Map.of("status", "ready"));
     }
 
-    private List<SiteReport> collectReports(ApiRequest request) {
+    private List<Site> parseScope(ApiRequest request) {
         boolean includesBothSites =
                 request.parameters().getChoice("scope", "all", "site").equals("all");
-        return collector.collectReports(
-                includesBothSites
-                        ? List.of(Site.values())
-                        : List.of(services.self().site()));
+        return includesBothSites
+                ? List.of(Site.values())
+                : List.of(services.self().site());
     }
 }

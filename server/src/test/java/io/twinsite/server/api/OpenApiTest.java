@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Site;
 import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.protocol.config.Address;
@@ -181,7 +182,7 @@ class OpenApiTest {
                 false,
                 Tuning.DEFAULTS);
         var credentials = Credentials.generate();
-        var identity = PeerIdentity.fromConfig(config, credentials);
+        var identity = PeerIdentity.fromConfig(config, credentials, ClusterVersion.createLatest());
         var members = new ClusterMembers(config.members());
         return new NodeServices(
                 config,

@@ -32,6 +32,7 @@ class ConflictMergerTest {
             false,
             ConflictRecord.BodyState.PRESENT,
             Content.EMPTY,
+            ConflictRecord.Reason.RECOVERY,
             Version.NONE,
             VersionVector.EMPTY);
 

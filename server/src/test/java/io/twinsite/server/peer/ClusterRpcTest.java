@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoop;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Address;
@@ -86,7 +87,8 @@ final class ClusterRpcTest {
     }
 
     private ClusterRpc startNode(NodeId node) {
-        var identity = new PeerIdentity(node, "settings", "secret".getBytes(UTF_8), null, null);
+        var identity =
+                new PeerIdentity(node, "settings", ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
         var rpc = new ClusterRpc(createEventLoop(), identity, members);
         var address = (InetSocketAddress) new ServerBootstrap()
                 .group(createEventLoop())

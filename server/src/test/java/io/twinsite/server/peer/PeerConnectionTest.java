@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
 import io.twinsite.node.FrameKind;
@@ -49,7 +50,7 @@ final class PeerConnectionTest implements PeerListener {
     public void onDisconnected(NodeId peer) {}
 
     private PeerConnection startConnection(EmbeddedChannel channel, NodeId self, NodeId dialedPeer) {
-        var identity = new PeerIdentity(self, "settings", new byte[] {1}, null, null);
+        var identity = new PeerIdentity(self, "settings", ClusterVersion.createLatest(), new byte[] {1}, null, null);
         var connection = new PeerConnection(channel, identity, dialedPeer, this, new RefusalLog(), _ -> {});
         connection.startHandshake();
         return connection;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import java.util.ArrayDeque;
@@ -56,6 +57,6 @@ final class PeerHandshakeTest {
     }
 
     private static PeerIdentity createIdentity(NodeId node, String settings, String secret) {
-        return new PeerIdentity(node, settings, secret.getBytes(UTF_8), null, null);
+        return new PeerIdentity(node, settings, ClusterVersion.createLatest(), secret.getBytes(UTF_8), null, null);
     }
 }

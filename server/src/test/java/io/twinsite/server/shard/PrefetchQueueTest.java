@@ -42,7 +42,23 @@ class PrefetchQueueTest {
         assertThat(executedRequests).isEqualTo(expected);
     }
 
+    @Test
+    void boundsBytesOfWaitingRequests() {
+        int sizeBytes = 1 << 20;
+        int expectedWaitingCount = PrefetchQueue.MAX_WAITING_BYTES / sizeBytes;
+        for (int round = 0; round < 2; round++) {
+            executedRequests.clear();
+
+            IntStream.range(0, 100)
+                    .forEach(id -> queue.runWhenLoaded(Key.of("key-" + id), sizeBytes, () -> executedRequests.add(id)));
+
+            assertThat(executedRequests).hasSize(100 - expectedWaitingCount);
+            loadCallbacks.forEach(Runnable::run);
+            assertThat(executedRequests).hasSize(100);
+        }
+    }
+
     private void submitRequest(Key key, int requestId) {
-        queue.runWhenLoaded(key, () -> executedRequests.add(requestId));
+        queue.runWhenLoaded(key, 1, () -> executedRequests.add(requestId));
     }
 }

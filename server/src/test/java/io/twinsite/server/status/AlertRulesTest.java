@@ -36,6 +36,8 @@ class AlertRulesTest {
     private long clockSkewMillis;
     private double backlogGrowthBytesPerSecond;
 
+    private NodeReport.DiskState diskState = new NodeReport.DiskState(false, 10, null);
+
     @Test
     void raisesNoAlertForWritesInFlight() {
         backlogs = List.of(new StreamStatus(0, StreamState.STREAMING, 10, 10_000, 10, 90));
@@ -77,6 +79,18 @@ class AlertRulesTest {
     }
 
     @Test
+    void warnsOneDayBeforeDiskIsFull() {
+        diskState = new NodeReport.DiskState(false, 10, 86_400L);
+        assertThat(findAlerts()).isEmpty();
+
+        diskState = new NodeReport.DiskState(false, 10, 86_399L);
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.DISK_LOW);
+
+        diskState = new NodeReport.DiskState(true, 10, 0L);
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.DISK_FULL);
+    }
+
+    @Test
     void namesNodeWithSkewedClockAndFullDisk() {
         clockSkewMillis = -90_000;
         diskFreeBytes = 10;
@@ -90,9 +104,10 @@ class AlertRulesTest {
     @Test
     void prometheusRulesUseOnlyExportedMetrics() throws IOException {
         String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
-        List<String> exportedNames = NodeMetrics.createSnapshots(createNodeReport()).stream()
-                .map(snapshot -> snapshot.getMetadata().getName())
-                .toList();
+        List<String> exportedNames =
+                NodeMetrics.createSnapshots(createNodeReport(), new NodeHealth(0, List.of())).stream()
+                        .map(snapshot -> snapshot.getMetadata().getName())
+                        .toList();
 
         assertThat(Pattern.compile("(twinsite_\\w+?)(_total)?\\b")
                         .matcher(rules)
@@ -127,7 +142,7 @@ class AlertRulesTest {
                 0, 1, List.of(1, 2, 3), new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, RecoveryState.NONE));
         return new NodeReport(
                 NODE,
-                new NodeReport.Resources("test", 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES),
+                new NodeReport.Resources("test", 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES, diskState),
                 new NodeReport.Rates(0, backlogGrowthBytesPerSecond, REPLICA_COUNT * backlogGrowthBytesPerSecond, 0),
                 List.of(new ShardReport(
                         List.of(partition),

@@ -24,6 +24,7 @@ public record ClusterSettings(
         Duration wallClockResolution,
         WalOptions wal,
         EngineOptions engine,
+        int engineSegmentBytes,
         RaftSettings raft,
         StoreSettings store,
         ReplicatorSettings replicator,
@@ -34,7 +35,7 @@ public record ClusterSettings(
         int nodeCount = nodesPerSite > 0 ? nodesPerSite : scheduler.pickElement(List.of(3, 3, 3, 4, 5));
         int partitionCount =
                 nodesPerSite > 0 ? 2 * Integer.highestOneBit(nodesPerSite) : scheduler.pickElement(List.of(1, 2, 4));
-        int shardCount = Math.min(partitionCount, scheduler.pickElement(List.of(1, 1, 2)));
+        int shardCount = Math.min(partitionCount, scheduler.pickElement(List.of(1, 2, 4)));
         return new ClusterSettings(
                 nodeCount,
                 partitionCount,
@@ -44,7 +45,8 @@ public record ClusterSettings(
                 EngineOptions.createDefault(partitionCount, shardCount)
                         .withFlushPolicy(
                                 scheduler.pickElement(List.of(16 << 10, 1 << 20)),
-                                Duration.ofMillis(scheduler.pickElement(List.of(300, 5000)))),
+                                Duration.ofMillis(scheduler.pickElement(List.of(50, 300, 5000)))),
+                scheduler.pickElement(List.of(1 << 10, 4 << 10, 32 << 10)),
                 drawRaftSettings(scheduler, partitionCount),
                 drawStoreSettings(scheduler),
                 new ReplicatorSettings(

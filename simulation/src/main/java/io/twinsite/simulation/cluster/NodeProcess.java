@@ -1,11 +1,16 @@
 package io.twinsite.simulation.cluster;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.node.Shard;
 import io.twinsite.node.ShardEnvironment;
 import io.twinsite.node.ShardTransport;
 import io.twinsite.node.routing.LeaderDirectory;
+import io.twinsite.node.space.DiskMonitor;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.logstructured.LogStructuredEngine;
+import io.twinsite.storage.memory.MemoryEnvironment;
 import io.twinsite.storage.wal.WriteAheadLog;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.shard.StoreCounter;
@@ -27,7 +32,10 @@ public final class NodeProcess {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNode node;
+    private final DiskMonitor diskMonitor;
     private final WriteAheadLog wal;
+    private final MemoryEnvironment engineEnvironment;
+    private final LogStructuredEngine engine;
     private final DictionaryRegistry dictionaries;
     private final LeaderDirectory leaders;
     private final List<Shard> shards = new ArrayList<>();
@@ -45,7 +53,12 @@ public final class NodeProcess {
         this.node = node;
         this.startNanos = scheduler.getNowNanos();
         var settings = cluster.getSettings();
+        node.getDisks().walDisk().setFreeBytes(node.getVolume()::getUsableBytes);
+        node.getDisks().engine().setFreeBytes(node.getVolume()::getUsableBytes);
+        diskMonitor = new DiskMonitor(node.getVolume(), SimulatedVolume.RESERVE);
         wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.wal());
+        engineEnvironment = new MemoryEnvironment(scheduler, node.getDisks().engine());
+        engine = new LogStructuredEngine(engineEnvironment, settings.engine(), settings.engineSegmentBytes());
         dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
         leaders = new LeaderDirectory(node.getId().site(), settings.partitionCount());
         isFlushScheduled = new boolean[settings.shardCount()];
@@ -56,10 +69,16 @@ public final class NodeProcess {
                 node.bootIfStopped(
                         scheduler.getRandom().nextLong(Duration.ofDays(1).toNanos())),
                 startNanos);
-        while (shards.size() < settings.shardCount()) {
-            shards.add(openShard(shards.size(), clock));
+        try {
+            while (shards.size() < settings.shardCount()) {
+                shards.add(openShard(shards.size(), clock));
+            }
+        } catch (StorageException failure) {
+            close();
+            throw failure;
         }
         shards.forEach(this::scheduleTick);
+        pollDisk();
     }
 
     public long getStartNanos() {
@@ -72,6 +91,10 @@ public final class NodeProcess {
 
     public boolean isPaused() {
         return isPaused;
+    }
+
+    public MemoryEnvironment getEngineEnvironment() {
+        return engineEnvironment;
     }
 
     public LeaderDirectory getLeaders() {
@@ -89,6 +112,7 @@ public final class NodeProcess {
 
     public void setPaused(boolean isPaused) {
         this.isPaused = isPaused;
+        engineEnvironment.setPaused(isPaused);
         var steps = List.copyOf(pausedSteps);
         pausedSteps.clear();
         steps.forEach(this::runStep);
@@ -118,13 +142,25 @@ public final class NodeProcess {
             shard.close();
         }
         dictionaries.close();
+        engine.close();
+        scheduler.addCoverage(
+                "engine.segments_deleted",
+                node.getDisks().engine().segmentDisk().takeDeletedFileCount());
+        scheduler.addCoverage("engine.prefetches", engineEnvironment.getPrefetchCount());
     }
 
     private Shard openShard(int shardIndex, NodeClock clock) {
         ShardTransport transport = (target, kind, buffer, length) ->
                 cluster.sendFrame(node, target, shardIndex, kind, Arrays.copyOf(buffer, length));
         var environment = new ShardEnvironment(
-                clock, scheduler.getRandom().split(), wal, node.getDisks().engine(), dictionaries, transport, leaders);
+                clock,
+                scheduler.getRandom().split(),
+                wal,
+                engine,
+                dictionaries,
+                transport,
+                leaders,
+                ClusterVersion.createLatest());
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId()), environment);
         shard.openReplicas(cluster.getInitialMemberships());
         shard.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());
@@ -163,6 +199,13 @@ public final class NodeProcess {
                 }));
     }
 
+    private void pollDisk() {
+        var level = diskMonitor.pollLevel(wal, engine);
+        scheduler.addCoverage("disk." + level.name().toLowerCase(Locale.ROOT), 1);
+        shards.forEach(shard -> shard.setDiskState(level, diskMonitor.getEngineBytes()));
+        scheduler.scheduleAfter(DiskMonitor.POLL_INTERVAL.toNanos(), () -> runStep(this::pollDisk));
+    }
+
     private void scheduleFlush(Shard shard) {
         if (!isFlushScheduled[shard.getIndex()]) {
             isFlushScheduled[shard.getIndex()] = true;
@@ -184,7 +227,16 @@ public final class NodeProcess {
             return;
         }
         isSyncing = true;
+        writeCommit();
+    }
+
+    private void writeCommit() {
         wal.writeCommit();
+        if (wal.isWaitingForSpace()) {
+            scheduler.addCoverage("disk.log_waits", 1);
+            scheduler.scheduleAfter(DiskFull.RETRY_INTERVAL_NANOS, () -> runStep(this::writeCommit));
+            return;
+        }
         scheduler.scheduleWithin(
                 isSyncSlow ? MAX_SLOW_SYNC_DURATION : MAX_SYNC_DURATION, () -> runStep(this::finishCommit));
     }

@@ -11,10 +11,10 @@ import io.twinsite.store.Partition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -26,7 +26,8 @@ public final class SimulatedCluster {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<GroupId> groups = new ArrayList<>();
     private final List<Membership> initialMemberships;
-    private final IdentityHashMap<Partition, Long> observedIndexes = new IdentityHashMap<>();
+    // Weak keys release the engines of ended processes. The map is never iterated, so runs stay deterministic.
+    private final WeakHashMap<Partition, Long> observedIndexes = new WeakHashMap<>();
     private Consumer<Replica> applyListener = _ -> {};
 
     public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {

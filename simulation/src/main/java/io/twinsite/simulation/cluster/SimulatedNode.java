@@ -3,8 +3,10 @@ package io.twinsite.simulation.cluster;
 import io.twinsite.node.NodeId;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.memory.MemoryDisk;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its disks, its wall clock, and the server process that may be running on it. */
@@ -15,6 +17,7 @@ public final class SimulatedNode {
     private final Scheduler scheduler;
     private final NodeId id;
     private final int index;
+    private final SimulatedVolume volume = new SimulatedVolume(this);
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
@@ -36,6 +39,10 @@ public final class SimulatedNode {
 
     int getIndex() {
         return index;
+    }
+
+    public SimulatedVolume getVolume() {
+        return volume;
     }
 
     public NodeDisks getDisks() {
@@ -68,7 +75,7 @@ public final class SimulatedNode {
         startIfEnabled();
     }
 
-    /** Kills the process. Its unsynced log writes stay in the page cache. */
+    /** Kills the process. Its unsynced writes stay in the page cache. */
     public void killProcess() {
         isEnabled = false;
         exitProcess();
@@ -87,10 +94,10 @@ public final class SimulatedNode {
         disks = newDisks;
     }
 
-    /** Returns the log's disk, and allows the process to halt on the I/O errors that the caller injects there. */
+    /** Returns the log's or the segments' disk, and allows the process to halt on the I/O errors that the caller injects there. */
     public MemoryDisk prepareDiskFault() {
         hadDiskFault = true;
-        return disks.walDisk();
+        return scheduler.pickElement(List.of(disks.walDisk(), disks.engine().segmentDisk()));
     }
 
     public void flipLogBit() {
@@ -120,6 +127,8 @@ public final class SimulatedNode {
             process = new NodeProcess(cluster, this);
             cluster.notifyPeers(this, shard -> shard.onPeerConnected(id));
         } catch (StorageException failure) {
+            // A restored disk or a series of crashes can use up the space that is kept for a start.
+            hadDiskFault |= DiskFull.isCauseOf(failure);
             haltProcess(failure);
         }
     }
@@ -129,7 +138,6 @@ public final class SimulatedNode {
             cluster.notifyPeers(this, shard -> shard.onPeerDisconnected(id));
         }
         closeProcess();
-        disks = new NodeDisks(disks.walDisk(), disks.engine().copyDurableState(), disks.hasFlippedBit());
     }
 
     private void closeProcess() {

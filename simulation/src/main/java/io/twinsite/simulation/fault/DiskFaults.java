@@ -6,14 +6,18 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.storage.memory.MemoryEnvironment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Faults of one node's disk. */
 final class DiskFaults {
     private static final int MAX_OPERATIONS_BEFORE_ERROR = 40;
+    private static final int THRESHOLD_MARGIN_BYTES = 4 << 10;
 
     private final SimulatedCluster cluster;
     private final Backups backups;
@@ -32,8 +36,17 @@ final class DiskFaults {
                 new Fault("bit_flip", node -> loseData(List.of(node), SimulatedNode::flipLogBit)),
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
-                new Fault("full_disk", DiskFaults::fillDisk),
-                new Fault("stalled_flush", DiskFaults::stallFlush));
+                new Fault("full_disk", node -> fillDisks(List.of(node))),
+                new Fault(
+                        "full_quorum",
+                        node -> fillDisks(cluster.getNodes(node.getId().site()).stream()
+                                .filter(other -> other != node)
+                                .toList())),
+                new Fault(
+                        "full_site",
+                        node -> fillDisks(cluster.getNodes(node.getId().site()))),
+                new Fault("stalled_flush", node -> toggleEngine(node, MemoryEnvironment::setFlushStalled)),
+                new Fault("slow_reads", node -> toggleEngine(node, MemoryEnvironment::setReadsSlow)));
     }
 
     /** Counts every node of {@code site} as damaged, because a restored backup may already include a lost disk. */
@@ -100,19 +113,17 @@ final class DiskFaults {
         return () -> disk.failAfterOperations(Long.MAX_VALUE);
     }
 
-    private static Runnable fillDisk(SimulatedNode node) {
-        var disk = node.prepareDiskFault();
-        var engine = node.getDisks().engine();
-        return ProcessFaults.toggleProcess(node, (process, isFull) -> {
-            disk.setCapacityBytes(isFull ? disk.getUsedBytes() : Long.MAX_VALUE);
-            engine.setFlushStalled(isFull);
-            process.deliverToAllShards(shard -> shard.getStoreContext().setFreeDiskBytes(isFull ? 0 : Long.MAX_VALUE));
-        });
+    // Another program leaves each disk without a free byte, or just above one of its thresholds.
+    private Runnable fillDisks(List<SimulatedNode> nodes) {
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        var freeSizes = List.of(0L, reserveBytes / 2 + THRESHOLD_MARGIN_BYTES, reserveBytes + THRESHOLD_MARGIN_BYTES);
+        nodes.forEach(
+                node -> node.getVolume().limitCapacity(cluster.getScheduler().pickElement(freeSizes)));
+        return () -> nodes.forEach(node -> node.getVolume().removeLimit());
     }
 
-    private static Runnable stallFlush(SimulatedNode node) {
-        var engine = node.getDisks().engine();
-        engine.setFlushStalled(true);
-        return () -> engine.setFlushStalled(false);
+    private static Runnable toggleEngine(SimulatedNode node, BiConsumer<MemoryEnvironment, Boolean> setter) {
+        return ProcessFaults.toggleProcess(
+                node, (process, isActive) -> setter.accept(process.getEngineEnvironment(), isActive));
     }
 }

@@ -2,6 +2,8 @@ package io.twinsite.storage.disk;
 
 import io.twinsite.files.AtomicFiles;
 import io.twinsite.files.Directories;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MalformedDataException;
 import io.twinsite.storage.StorageException;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -11,14 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
 /** A node's data directory, locked against other processes and checked against the node's identity. */
 public final class DataDirectory implements AutoCloseable {
-    /** Covers every file in the directory. */
-    public static final int FORMAT_VERSION = 1;
+    private static final String FORMAT_VERSION_KEY = "format_version";
 
     private static final String LOCK_FILE = "lock";
     private static final String IDENTITY_FILE = "identity.properties";
@@ -27,12 +30,13 @@ public final class DataDirectory implements AutoCloseable {
 
     private final Path root;
     private final FileChannel lockChannel;
+    private final Identity identity;
+    private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V1);
 
     /** The settings that must not change during the life of a data directory. */
     public record Identity(String clusterId, String nodeName, int partitionCount) {
         private Map<String, String> toProperties() {
             var properties = new LinkedHashMap<String, String>();
-            properties.put("format_version", Integer.toString(FORMAT_VERSION));
             properties.put("cluster_id", clusterId);
             properties.put("node_name", nodeName);
             properties.put("partition_count", Integer.toString(partitionCount));
@@ -40,7 +44,8 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private DataDirectory(Path root) throws IOException {
+    private DataDirectory(Path root, Identity identity) throws IOException {
+        this.identity = identity;
         this.root = root;
         this.lockChannel =
                 FileChannel.open(root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -55,10 +60,10 @@ public final class DataDirectory implements AutoCloseable {
         Path root = path.toAbsolutePath();
         try {
             Directories.createDirectories(root);
-            var directory = new DataDirectory(root);
+            var directory = new DataDirectory(root, identity);
             try {
                 directory.acquireLock();
-                directory.verifyIdentity(identity);
+                directory.verifyIdentity();
                 directory.createDataDirectories();
                 return directory;
             } catch (IOException | RuntimeException exception) {
@@ -68,6 +73,25 @@ public final class DataDirectory implements AutoCloseable {
         } catch (IOException exception) {
             throw new StorageException("cannot open data directory: data_directory=" + root, exception);
         }
+    }
+
+    /** Returns the directory's format version, which covers every file in it. */
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Stores {@code version} and then activates it, so that no earlier release opens files of that version. */
+    public synchronized void activateClusterVersion(int version) {
+        if (clusterVersion.isActive(version)) {
+            return;
+        }
+        try {
+            writeIdentity(ClusterVersion.requireSupported("data directory", version));
+        } catch (IOException exception) {
+            throw new StorageException(
+                    "cannot store format_version=%d: data_directory=%s".formatted(version, root), exception);
+        }
+        clusterVersion.activateVersion(version);
     }
 
     public Path getWalDirectory() {
@@ -84,7 +108,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Atomically replaces the log and the engine, both closed, with empty directories. Only the most recently
+     * Atomically replaces the closed engine with an empty directory. Only the most recently
      * quarantined data is kept.
      *
      * @return the new location of the old data
@@ -93,7 +117,7 @@ public final class DataDirectory implements AutoCloseable {
         Path quarantine = root.resolve(QUARANTINED_DATA);
         try {
             Directories.deleteRecursively(quarantine);
-            Files.move(root.resolve(CURRENT_DATA), quarantine, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(getEngineDirectory(), quarantine, StandardCopyOption.ATOMIC_MOVE);
             createDataDirectories();
             return quarantine;
         } catch (IOException exception) {
@@ -120,18 +144,19 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private void verifyIdentity(Identity identity) throws IOException {
+    private void verifyIdentity() throws IOException {
         Path identityFile = root.resolve(IDENTITY_FILE);
         if (!Files.exists(identityFile)) {
             if (Files.exists(root.resolve(CURRENT_DATA))) {
                 throw new StorageException("data directory holds data but no identity: missing_file=" + identityFile);
             }
-            writeIdentity(identity, identityFile);
+            writeIdentity(ClusterVersion.V1);
         }
         var stored = new Properties();
         try (var reader = Files.newBufferedReader(identityFile)) {
             stored.load(reader);
         }
+        clusterVersion.activateVersion(parseFormatVersion(stored.getProperty(FORMAT_VERSION_KEY)));
         identity.toProperties().forEach((name, expected) -> {
             if (!expected.equals(stored.getProperty(name))) {
                 throw new StorageException(
@@ -141,16 +166,33 @@ public final class DataDirectory implements AutoCloseable {
         });
     }
 
-    private void writeIdentity(Identity identity, Path identityFile) throws IOException {
+    private int parseFormatVersion(String text) {
+        try {
+            return ClusterVersion.requireSupported("data directory", Integer.parseInt(text));
+        } catch (NumberFormatException | MalformedDataException exception) {
+            throw new StorageException(
+                    "data directory has an unknown format_version: data_directory=%s, stored=%s, latest_supported=%d"
+                            .formatted(root, text, ClusterVersion.LATEST),
+                    exception);
+        }
+    }
+
+    private void writeIdentity(int formatVersion) throws IOException {
         var properties = new Properties();
         properties.putAll(identity.toProperties());
+        properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(formatVersion));
         var text = new StringWriter();
         properties.store(text, "Twinsite data directory");
-        AtomicFiles.writeText(identityFile, text.toString());
+        AtomicFiles.writeText(root.resolve(IDENTITY_FILE), text.toString());
     }
 
     private void createDataDirectories() throws IOException {
         Directories.createDirectories(getWalDirectory());
         Directories.createDirectories(getEngineDirectory());
+        for (String name : List.of(CURRENT_DATA, QUARANTINED_DATA)) {
+            if (Files.exists(root.resolve(name))) {
+                Files.setPosixFilePermissions(root.resolve(name), PosixFilePermissions.fromString("rwx------"));
+            }
+        }
     }
 }

@@ -56,6 +56,8 @@ final class IndexJournal {
                 firstChunkNumber = chunkNumber;
             }
             openChunkNumber = chunkNumber + 1;
+            // The count is not persisted. Restarting it would let frequent restarts postpone every checkpoint.
+            changesUntilCheckpoint = 1;
             while (chunk.hasRemaining()) {
                 IndexEntry entry = IndexEntry.readFrom(chunk);
                 int sliceIndex = IndexSlice.getSliceIndex(entry.position());

@@ -12,6 +12,9 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
     long getDiskBytes();
 
+    /** While {@code isScarce}, the store frees the space of deleted records soon. One thread may call it. */
+    default void setSpaceScarce(boolean isScarce) {}
+
     @Override
     void close();
 

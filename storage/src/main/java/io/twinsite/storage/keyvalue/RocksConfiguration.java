@@ -55,6 +55,8 @@ public final class RocksConfiguration implements AutoCloseable {
             .setMaxTotalWalSize(MAX_LOG_BYTES)
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
+            // A start on a full disk has no room for a second copy of the log.
+            .setAvoidFlushDuringRecovery(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(INFO_LOG_FILE_COUNT);
     private final Filter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);

@@ -1,8 +1,10 @@
 package io.twinsite.storage.keyvalue;
 
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ public class RocksStore implements KeyValueStore {
     private final Reader latestReader;
     private final SpaceReclaimer spaceReclaimer;
     private final CommitMarker commitMarker;
+    private volatile boolean isSpaceScarce;
 
     @FunctionalInterface
     private interface RocksOperation {
@@ -76,7 +79,8 @@ public class RocksStore implements KeyValueStore {
     public void commitBatch(Consumer<Batch> batchWriter) {
         try (var batch = new WriteBatch()) {
             batchWriter.accept(new BatchAdapter(batch));
-            runOperation(() -> writeDurably(database, batch, families));
+            // RocksDB refuses writes after it has run out of space, and resumes by itself once there is some.
+            DiskFull.retryWrite(EngineClock.SYSTEM, () -> runOperation(() -> writeDurably(database, batch, families)));
         }
     }
 
@@ -90,6 +94,14 @@ public class RocksStore implements KeyValueStore {
         synchronized (commitMarker) {
             commitMarker.recordSequenceNumber(target.getLatestSequenceNumber());
         }
+    }
+
+    @Override
+    public void setSpaceScarce(boolean isScarce) {
+        if (isScarce && !isSpaceScarce) {
+            spaceReclaimer.scheduleCompaction(families.getFirst());
+        }
+        isSpaceScarce = isScarce;
     }
 
     @Override
@@ -144,6 +156,9 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void deleteValue(byte[] key) {
             runOperation(() -> batch.delete(getFamily(key), key));
+            if (isSpaceScarce && getFamily(key).equals(families.getFirst())) {
+                spaceReclaimer.scheduleCompaction(families.getFirst());
+            }
             scheduleBlobReclamation(key);
         }
 

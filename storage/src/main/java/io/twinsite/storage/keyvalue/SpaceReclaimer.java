@@ -27,6 +27,10 @@ final class SpaceReclaimer implements AutoCloseable {
     /** Blob files are rewritten once they hold half a byte of garbage for each live byte. */
     private static final int BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE = 3;
 
+    // Each compaction flushes a growing backlog into one more blob file, however little it grew.
+    private static final int TOLERATED_BLOB_FILE_COUNT = 32;
+    private static final long BLOB_BYTES_PER_ADDITIONAL_FILE = 8L << 20;
+
     private final RocksDB database;
     private final CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false);
     private final Set<ColumnFamilyHandle> scheduledFamilies = ConcurrentHashMap.newKeySet();
@@ -57,7 +61,7 @@ final class SpaceReclaimer implements AutoCloseable {
         long startNanos = System.nanoTime();
         try {
             database.compactRange(family, null, null, options);
-            rewriteBlobFilesIfSparse(family);
+            rewriteBlobFilesIfFragmented(family);
         } catch (RocksDBException exception) {
             // RocksDB fails the next commit if the cause affects stored data.
             if (!options.canceled()) {
@@ -67,10 +71,12 @@ final class SpaceReclaimer implements AutoCloseable {
         delayNanos = Math.max(MIN_DELAY_NANOS, (System.nanoTime() - startNanos) * DELAY_PER_COMPACTION_TIME);
     }
 
-    private void rewriteBlobFilesIfSparse(ColumnFamilyHandle family) throws RocksDBException {
+    private void rewriteBlobFilesIfFragmented(ColumnFamilyHandle family) throws RocksDBException {
         long garbageBytes = database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size");
         long blobBytes = database.getLongProperty(family, "rocksdb.live-blob-file-size");
-        if (garbageBytes * BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE <= blobBytes) {
+        long fileCount = database.getLongProperty(family, "rocksdb.num-blob-files");
+        if (garbageBytes * BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE <= blobBytes
+                && fileCount <= TOLERATED_BLOB_FILE_COUNT + blobBytes / BLOB_BYTES_PER_ADDITIONAL_FILE) {
             return;
         }
         boolean wasEnabled = database.getOptions(family).enableBlobGarbageCollection();

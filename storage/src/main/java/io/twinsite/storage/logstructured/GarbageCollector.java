@@ -9,11 +9,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's background loop: compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
-final class GarbageCollector implements Runnable {
+final class GarbageCollector {
     private static final double TARGET_SPACE_AMPLIFICATION = 1.5;
     /** Compaction gets a larger share of a CPU as the excess garbage grows, and all of it from this size on. */
     private static final int UNTHROTTLED_EXCESS_SEGMENT_COUNT = 32;
@@ -35,7 +34,6 @@ final class GarbageCollector implements Runnable {
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
     private int residencyCursor;
-    private volatile boolean isStopped;
     private volatile @Nullable Throwable failure;
 
     private record Candidate(Segment segment, long liveBytes, int age) {
@@ -60,19 +58,14 @@ final class GarbageCollector implements Runnable {
         this.segmentBytes = segmentBytes;
     }
 
-    @Override
-    public void run() {
+    /** Returns the nanoseconds to wait before the next round. Does nothing after a failure. */
+    long runRound() {
         try {
-            while (!isStopped) {
-                LockSupport.parkNanos(runRound());
-            }
+            return failure == null ? collectGarbage() : IDLE_NANOS;
         } catch (RuntimeException | Error exception) {
             failure = exception;
+            return IDLE_NANOS;
         }
-    }
-
-    void requestStop() {
-        isStopped = true;
     }
 
     void throwIfFailed() {
@@ -82,9 +75,8 @@ final class GarbageCollector implements Runnable {
         }
     }
 
-    /** Returns the nanoseconds to wait before the next round. */
-    private long runRound() {
-        long startNanos = System.nanoTime();
+    private long collectGarbage() {
+        long startNanos = segments.getClock().getNanos();
         List<Segment> sealed =
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
         refreshResidency(sealed);
@@ -116,7 +108,7 @@ final class GarbageCollector implements Runnable {
         if (epochs.isReclaimable(epochByEmptySegment.computeIfAbsent(segment, _ -> epochs.startEpoch()))) {
             epochByEmptySegment.remove(segment);
             sorter.removeSegment(segment);
-            segments.retireSegment(segment, System.nanoTime());
+            segments.retireSegment(segment, segments.getClock().getNanos());
         }
     }
 

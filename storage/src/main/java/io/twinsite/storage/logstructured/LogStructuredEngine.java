@@ -10,24 +10,18 @@ import io.twinsite.storage.StorageException;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.KeySpace;
-import io.twinsite.storage.keyvalue.RocksConfiguration;
-import io.twinsite.storage.keyvalue.RocksStore;
+import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentTable;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.rocksdb.BlockBasedTableConfig;
 
 /** Keeps documents in segment files. RocksDB holds the persisted index and everything else, and commits each flush. */
 public final class LogStructuredEngine implements StorageEngine {
@@ -35,7 +29,8 @@ public final class LogStructuredEngine implements StorageEngine {
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final List<ShardStorage> shards = new ArrayList<>();
-    private final RocksStore store;
+    private final EngineEnvironment environment;
+    private final KeyValueStore store;
     private final SegmentTable segments;
 
     /**
@@ -48,14 +43,15 @@ public final class LogStructuredEngine implements StorageEngine {
     }
 
     LogStructuredEngine(Path directory, EngineOptions options, int segmentBytes) {
+        this(new FileEnvironment(directory, options.cacheBytes()), options, segmentBytes);
+    }
+
+    /** Opens or creates the engine in {@code environment}, with segments that are full at {@code segmentBytes}. */
+    public LogStructuredEngine(EngineEnvironment environment, EngineOptions options, int segmentBytes) {
+        this.environment = environment;
         try {
-            var configuration = new RocksConfiguration(options.cacheBytes());
-            // The persisted index is read only at startup, so it bypasses the block cache.
-            configuration
-                    .addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL)
-                    .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
-            store = addResource(new RocksStore(directory.resolve("rocksdb"), configuration));
-            segments = addResource(new SegmentTable(directory.resolve("segments")));
+            store = addResource(environment.openStore());
+            segments = addResource(new SegmentTable(environment.openSegmentDisk(), environment.getClock()));
             startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
@@ -75,6 +71,7 @@ public final class LogStructuredEngine implements StorageEngine {
 
     @Override
     public void close() {
+        environment.stopThreads();
         try {
             while (!resources.isEmpty()) {
                 resources.pop().close();
@@ -93,8 +90,8 @@ public final class LogStructuredEngine implements StorageEngine {
                 segments,
                 indexes,
                 loadFingerprintHasher(),
-                addResource(new Prefetcher(segments, "engine-prefetch-")),
-                addResource(new Prefetcher(segments, "engine-readahead-")),
+                new Prefetcher(segments, environment.createExecutor("engine-prefetch", Prefetcher.THREAD_COUNT)),
+                new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.THREAD_COUNT)),
                 epochs,
                 new GarbageCollector(segments, compactor, sorter, epochs, segmentBytes, options.flushInterval()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
@@ -105,26 +102,18 @@ public final class LogStructuredEngine implements StorageEngine {
                     addResource(new SegmentAppender(segments, segmentBytes)),
                     addResource(new CacheSlots(slotCount)));
             shards.add(new BufferedShard(
-                    shardIndex, options, store, backend, createExecutor("engine-flush-" + shardIndex)));
+                    shardIndex, options, store, backend, environment.createExecutor("engine-flush-" + shardIndex, 1)));
         }
-        createExecutor("engine-gc").execute(shared.garbageCollector());
-        resources.push(shared.garbageCollector()::requestStop);
+        environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
     }
 
     private List<PartitionIndex> recoverIndexes(int partitionCount) {
         List<PartitionIndex> indexes = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> addResource(new PartitionIndex(partition, segments)))
                 .toList();
-        var recoveries = new ArrayList<Future<?>>();
-        // Closing the pool waits for every task, so none uses native memory that a failure then frees.
-        try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-            indexes.forEach(index -> recoveries.add(threads.submit(() -> index.recoverEntries(store))));
-        }
-        for (Future<?> recovery : recoveries) {
-            if (recovery.state() != Future.State.SUCCESS) {
-                throw StorageException.wrapFailure("cannot load the document index", recovery.exceptionNow());
-            }
-        }
+        environment.runInParallel(indexes.stream()
+                .<Runnable>map(index -> () -> index.recoverEntries(store))
+                .toList());
         return indexes;
     }
 
@@ -140,14 +129,9 @@ public final class LogStructuredEngine implements StorageEngine {
                     + segments.listSegments().size());
         }
         byte[] seed = new byte[2 * Long.BYTES];
-        new SecureRandom().nextBytes(seed);
+        environment.getRandom().nextBytes(seed);
         store.commitBatch(batch -> batch.putValue(SEED_KEY, seed));
         return seed;
-    }
-
-    private Executor createExecutor(String threadName) {
-        return addResource(Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(threadName).daemon().factory()));
     }
 
     /** Registers {@code resource} to be closed before those added earlier. */

@@ -31,11 +31,12 @@ final class SegmentCompactor implements AutoCloseable {
     private final RecordCodec codec = new RecordCodec();
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
     private final MemorySegment outputBuffer = NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES);
-    private DutyCycle dutyCycle = new DutyCycle(MIN_WORK_FRACTION);
+    private DutyCycle dutyCycle;
 
     SegmentCompactor(SegmentTable segments, List<PartitionIndex> indexes) {
         this.segments = segments;
         this.indexes = indexes;
+        this.dutyCycle = new DutyCycle(segments.getClock(), MIN_WORK_FRACTION);
     }
 
     /**
@@ -45,7 +46,7 @@ final class SegmentCompactor implements AutoCloseable {
      * @param workFraction the share of one CPU to use
      */
     void compactSegments(List<Segment> sources, double workFraction) {
-        dutyCycle = new DutyCycle(workFraction);
+        dutyCycle = new DutyCycle(segments.getClock(), workFraction);
         Segment output = segments.createSegment(outputBuffer);
         List<RecordMoves> moves = createMovesPerPartition();
         if (isIndexScanCheaper(sources)) {
@@ -55,7 +56,7 @@ final class SegmentCompactor implements AutoCloseable {
         }
         output.writeThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION);
         if (output.getAppendOffset() == 0) {
-            segments.retireSegment(output, System.nanoTime());
+            segments.retireSegment(output, segments.getClock().getNanos());
             return;
         }
         output.seal();

@@ -28,11 +28,15 @@ final class SegmentSorter {
     /** Examines, and if necessary rewrites, at most one of the {@code sealed} segments. */
     void sortNextSegment(List<Segment> sealed, long nowNanos) {
         for (Segment segment : sealed) {
+            if (segment.getLiveBytes() == 0) {
+                // It may have been retired in this round, and an entry for it would never be removed.
+                continue;
+            }
             long dueNanos =
                     dueNanosBySegment.computeIfAbsent(segment, _ -> nowNanos + MIN_AGE_INTERVALS * intervalNanos);
             if (nowNanos >= dueNanos && nowNanos > nextRewriteNanos) {
                 dueNanosBySegment.put(segment, Long.MAX_VALUE);
-                if (segment.getLiveBytes() > 0 && !compactor.startsInPartitionOrder(segment)) {
+                if (!compactor.startsInPartitionOrder(segment)) {
                     compactor.compactSegments(List.of(segment), SegmentCompactor.MIN_WORK_FRACTION);
                     nextRewriteNanos = nowNanos + intervalNanos;
                 }

@@ -8,6 +8,7 @@ import io.twinsite.storage.NativeFunction;
 import io.twinsite.storage.StorageException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Calls the C library's memory functions. The JDK's arenas do not fit memory that is resized often and used by several
@@ -23,7 +24,14 @@ public final class NativeMemory {
     private static final NativeFunction MINCORE =
             new NativeFunction("mincore", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS));
 
+    private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
+
     private NativeMemory() {}
+
+    /** Returns the size of the allocations that have not been freed. */
+    public static long getAllocatedBytes() {
+        return ALLOCATED_BYTES.get();
+    }
 
     /** Returns zeroed memory, which the caller must pass to {@link #freeMemory} exactly once. */
     public static MemorySegment allocateMemory(long byteCount) {
@@ -31,10 +39,12 @@ public final class NativeMemory {
         if (memory.address() == 0) {
             throw new OutOfMemoryError("cannot allocate native memory: byteCount=" + byteCount);
         }
+        ALLOCATED_BYTES.addAndGet(byteCount);
         return memory.reinterpret(byteCount);
     }
 
     public static void freeMemory(MemorySegment memory) {
+        ALLOCATED_BYTES.addAndGet(-memory.byteSize());
         FREE.call(memory);
     }
 

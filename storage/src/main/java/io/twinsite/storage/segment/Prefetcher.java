@@ -2,34 +2,26 @@ package io.twinsite.storage.segment;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Loads records into the page cache on background threads, so that shard threads do not wait for the disk. */
-public final class Prefetcher implements AutoCloseable {
+public final class Prefetcher {
+    public static final int THREAD_COUNT = 16;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Prefetcher.class);
-    private static final int THREAD_COUNT = 16;
-    private static final int QUEUE_CAPACITY = 8192;
     private static final int SCRATCH_BYTES = 128 << 10;
     private static final ThreadLocal<ByteBuffer> SCRATCH =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SCRATCH_BYTES));
 
     private final SegmentTable segments;
-    private final ThreadPoolExecutor threads;
+    private final Executor threads;
 
-    public Prefetcher(SegmentTable segments, String threadNamePrefix) {
+    public Prefetcher(SegmentTable segments, Executor threads) {
         this.segments = segments;
-        this.threads = new ThreadPoolExecutor(
-                THREAD_COUNT,
-                THREAD_COUNT,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(QUEUE_CAPACITY),
-                Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
+        this.threads = threads;
     }
 
     /** Returns whether both records are probably in memory. The second may be the first, or {@link Location#NONE}. */
@@ -57,12 +49,6 @@ public final class Prefetcher implements AutoCloseable {
         } catch (RejectedExecutionException _) {
             return false;
         }
-    }
-
-    @Override
-    public void close() {
-        threads.getQueue().clear();
-        threads.close();
     }
 
     private static void loadRecord(Segment segment, long location) {

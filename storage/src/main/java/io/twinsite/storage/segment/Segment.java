@@ -1,23 +1,16 @@
 package io.twinsite.storage.segment;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.twinsite.files.Directories;
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,25 +23,26 @@ public final class Segment {
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final byte[] NO_BYTES = {};
-    private static final int PAGE_BYTES = NativeMemory.getPageBytes();
 
     private final int id;
-    private final Path path;
+    private final String fileName;
+    private final SegmentDisk disk;
+    private final EngineClock clock;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicInteger lastRecordOffset = new AtomicInteger();
     private volatile MemorySegment data;
-    private volatile @Nullable Mapping mapping;
+    private volatile @Nullable SegmentMapping mapping;
     private volatile long fileBytes;
     private int appendOffset;
 
     // A racy hint: a lost update only delays a refresh.
     private boolean wasResidencyQueried;
 
-    private record Mapping(FileChannel channel, Arena arena, MemorySegment pageFlags) {}
-
-    Segment(int id, Path path, MemorySegment buffer) {
+    Segment(int id, String fileName, SegmentDisk disk, EngineClock clock, MemorySegment buffer) {
         this.id = id;
-        this.path = path;
+        this.fileName = fileName;
+        this.disk = disk;
+        this.clock = clock;
         this.data = buffer;
     }
 
@@ -107,20 +101,20 @@ public final class Segment {
 
     /** Makes the buffer durable up to {@code endOffset}. Leaves the disk mostly idle unless {@code isUrgent}. */
     public void writeThrough(int endOffset, BooleanSupplier isUrgent) {
-        try (var channel = FileChannel.open(path, CREATE, WRITE)) {
+        try (var file = disk.openSegmentFile(fileName)) {
             if (fileBytes == 0) {
-                Directories.syncDirectory(path.resolveSibling("."));
+                disk.syncDirectory();
             }
             long position = fileBytes;
             while (position < endOffset) {
                 boolean isPaced = !isUrgent.getAsBoolean();
-                long startNanos = System.nanoTime();
+                long startNanos = clock.getNanos();
                 long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, endOffset - position);
-                position += channel.write(data.asSlice(position, stepBytes).asByteBuffer(), position);
-                channel.force(false);
+                file.writeBytes(position, data.asSlice(position, stepBytes).asByteBuffer());
+                file.syncData();
+                position += stepBytes;
                 if (isPaced && position < endOffset) {
-                    LockSupport.parkNanos(
-                            Math.min(MAX_PAUSE_NANOS, (System.nanoTime() - startNanos) * PAUSE_PER_STEP_TIME));
+                    clock.pause(Math.min(MAX_PAUSE_NANOS, (clock.getNanos() - startNanos) * PAUSE_PER_STEP_TIME));
                 }
             }
             fileBytes = position;
@@ -132,19 +126,16 @@ public final class Segment {
     /** Serves all later reads from the file, which must be completely written. */
     public void seal() {
         try {
-            var channel = FileChannel.open(path, READ, WRITE);
             if (appendOffset > 0) {
-                // A recycled file may be longer than its new records.
-                channel.truncate(appendOffset);
+                try (var file = disk.openSegmentFile(fileName)) {
+                    // A recycled file may be longer than its new records.
+                    file.truncateTo(appendOffset);
+                }
             }
-            var arena = Arena.ofShared();
-            fileBytes = channel.size();
-            MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes, arena);
-            MemorySegment pageFlags = Arena.ofAuto().allocate(Location.MAX_SEGMENT_BYTES / PAGE_BYTES);
-            NativeMemory.adviseRandomAccess(mapped);
-            NativeMemory.readResidency(mapped, pageFlags);
-            data = mapped;
-            mapping = new Mapping(channel, arena, pageFlags);
+            SegmentMapping newMapping = disk.mapFile(fileName);
+            fileBytes = newMapping.getData().byteSize();
+            data = newMapping.getData();
+            mapping = newMapping;
         } catch (IOException exception) {
             throw createFailure("map", exception);
         }
@@ -152,30 +143,24 @@ public final class Segment {
 
     /** Returns whether the record was in memory at the last refresh or has been loaded since. Makes no system call. */
     public boolean isResident(long location) {
-        Mapping current = mapping;
+        SegmentMapping current = mapping;
         if (current == null) {
             return true;
         }
         if (!wasResidencyQueried) {
             wasResidencyQueried = true;
         }
-        long endOffset = getEndOffset(location);
-        for (long page = Location.getOffset(location) / PAGE_BYTES; page * PAGE_BYTES < endOffset; page++) {
-            if ((current.pageFlags().get(JAVA_BYTE, page) & 1) == 0) {
-                return false;
-            }
-        }
-        return true;
+        return current.isResident(Location.getOffset(location), getEndOffset(location));
     }
 
     /** Asks the kernel which pages are cached, if {@link #isResident} was called since; returns whether it asked. */
     public boolean refreshResidency() {
-        Mapping current = mapping;
+        SegmentMapping current = mapping;
         if (current == null || !wasResidencyQueried) {
             return false;
         }
         wasResidencyQueried = false;
-        NativeMemory.readResidency(data, current.pageFlags());
+        current.refreshResidency();
         return true;
     }
 
@@ -185,8 +170,9 @@ public final class Segment {
 
     /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */
     public void loadPrefix(long byteCount, ByteBuffer scratch) {
+        SegmentMapping current = mapping;
         try {
-            if (!data.isLoaded()) {
+            if (current != null && !current.isLoaded()) {
                 loadRange(0, Math.min(byteCount, fileBytes), scratch);
             }
         } catch (IOException exception) {
@@ -195,32 +181,25 @@ public final class Segment {
     }
 
     CorruptionException createCorruptionException(int offset) {
-        return new CorruptionException("document record is damaged: file=%s, offset=%d".formatted(path, offset));
+        return new CorruptionException(
+                "document record is damaged: file=%s, offset=%d".formatted(disk.describeFile(fileName), offset));
     }
 
     void closeFile() {
-        Mapping current = mapping;
+        SegmentMapping current = mapping;
         try {
             if (current != null) {
-                current.arena().close();
-                current.channel().close();
+                current.close();
             }
         } catch (IOException exception) {
             throw createFailure("close", exception);
         }
     }
 
-    // Reads instead of touching the mapping: a thread that waits in a page fault would delay every JVM safepoint.
     private void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) throws IOException {
-        Mapping current = mapping;
+        SegmentMapping current = mapping;
         if (current != null) {
-            for (long offset = fromOffset; offset < toOffset; offset += scratch.capacity()) {
-                current.channel()
-                        .read(scratch.clear().limit((int) Math.min(scratch.capacity(), toOffset - offset)), offset);
-            }
-            for (long page = fromOffset / PAGE_BYTES; page * PAGE_BYTES < toOffset; page++) {
-                current.pageFlags().set(JAVA_BYTE, page, (byte) 1);
-            }
+            current.loadRange(fromOffset, toOffset, scratch);
         }
     }
 
@@ -229,6 +208,7 @@ public final class Segment {
     }
 
     private StorageException createFailure(String operation, IOException cause) {
-        return new StorageException("cannot %s segment: file=%s".formatted(operation, path), cause);
+        return new StorageException(
+                "cannot %s segment: file=%s".formatted(operation, disk.describeFile(fileName)), cause);
     }
 }

@@ -1,12 +1,11 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.files.Directories;
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -16,39 +15,51 @@ import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 
 /** The segments of an engine by ID. The ID of a retired segment is reused, with its file or after its deletion. Thread-safe. */
 public final class SegmentTable implements AutoCloseable {
     private static final String FILE_SUFFIX = ".segment";
     private static final int ID_DIGIT_COUNT = 6;
 
-    private final Path directory;
+    private final SegmentDisk disk;
+    private final EngineClock clock;
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final BitSet usedIds = new BitSet();
-    private final SpareFiles spareFiles = new SpareFiles();
+    private final SpareFiles spareFiles;
     private final int recoveredIdLimit;
 
-    /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
     public SegmentTable(Path directory) {
-        this.directory = directory.toAbsolutePath();
+        this(new SegmentDirectory(directory), EngineClock.SYSTEM);
+    }
+
+    /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
+    public SegmentTable(SegmentDisk disk, EngineClock clock) {
+        this.disk = disk;
+        this.clock = clock;
+        this.spareFiles = new SpareFiles(disk, clock);
         try {
-            Directories.createDirectories(this.directory);
-            try (var paths = Files.newDirectoryStream(directory, "[0-9]".repeat(ID_DIGIT_COUNT) + FILE_SUFFIX)) {
-                for (Path path : paths) {
-                    recoverFile(path);
+            for (String name : disk.listFiles()) {
+                if (name.matches("[0-9]".repeat(ID_DIGIT_COUNT) + Pattern.quote(FILE_SUFFIX))) {
+                    recoverFile(name);
                 }
             }
         } catch (IOException exception) {
-            throw new StorageException("cannot open segments: directory=" + directory, exception);
+            throw new StorageException("cannot open segments: directory=" + disk.describeFile(""), exception);
         }
         recoveredIdLimit = usedIds.length();
+    }
+
+    public EngineClock getClock() {
+        return clock;
     }
 
     public Segment getSegment(long location) {
         Segment segment = segmentsById.get(Location.getSegmentId(location));
         if (segment == null) {
-            throw new CorruptionException("segment is missing: file=" + getPath(Location.getSegmentId(location)));
+            throw new CorruptionException(
+                    "segment is missing: file=" + disk.describeFile(getFileName(Location.getSegmentId(location))));
         }
         return segment;
     }
@@ -76,7 +87,8 @@ public final class SegmentTable implements AutoCloseable {
             segmentsById.set(segment.getId(), null);
             segmentsByAge.remove(segment);
         }
-        spareFiles.addFile(new SpareFile(segment.getId(), getPath(segment.getId()), segment.getFileBytes(), nowNanos));
+        spareFiles.addFile(
+                new SpareFile(segment.getId(), getFileName(segment.getId()), segment.getFileBytes(), nowNanos));
     }
 
     /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
@@ -128,24 +140,28 @@ public final class SegmentTable implements AutoCloseable {
         listSegments().forEach(Segment::closeFile);
     }
 
-    private void recoverFile(Path path) throws IOException {
-        if (Files.size(path) == 0) {
-            Files.delete(path);
+    private void recoverFile(String name) throws IOException {
+        boolean isEmpty;
+        try (var file = disk.openSegmentFile(name)) {
+            isEmpty = file.getSizeBytes() == 0;
+        }
+        if (isEmpty) {
+            disk.deleteFile(name);
         } else {
-            addSegment(Integer.parseInt(path.getFileName().toString().replace(FILE_SUFFIX, "")), MemorySegment.NULL)
+            addSegment(Integer.parseInt(name.replace(FILE_SUFFIX, "")), MemorySegment.NULL)
                     .seal();
         }
     }
 
     private Segment addSegment(int id, MemorySegment buffer) {
-        var segment = new Segment(id, getPath(id), buffer);
+        var segment = new Segment(id, getFileName(id), disk, clock, buffer);
         segmentsById.set(id, segment);
         segmentsByAge.add(segment);
         usedIds.set(id);
         return segment;
     }
 
-    private Path getPath(int id) {
-        return directory.resolve(String.format(Locale.ROOT, "%0" + ID_DIGIT_COUNT + "d%s", id, FILE_SUFFIX));
+    private static String getFileName(int id) {
+        return String.format(Locale.ROOT, "%0" + ID_DIGIT_COUNT + "d%s", id, FILE_SUFFIX);
     }
 }

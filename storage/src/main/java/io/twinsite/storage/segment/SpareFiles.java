@@ -1,17 +1,12 @@
 package io.twinsite.storage.segment;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +26,17 @@ final class SpareFiles {
     private static final int PAUSE_PER_STEP_TIME = 4;
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
 
-    record SpareFile(int segmentId, Path path, long sizeBytes, long retiredNanos) {}
+    record SpareFile(int segmentId, String name, long sizeBytes, long retiredNanos) {}
 
+    private final SegmentDisk disk;
+    private final EngineClock clock;
     /** Oldest first. */
     private final List<SpareFile> files = new ArrayList<>();
+
+    SpareFiles(SegmentDisk disk, EngineClock clock) {
+        this.disk = disk;
+        this.clock = clock;
+    }
 
     synchronized void addFile(SpareFile file) {
         files.add(file);
@@ -67,22 +69,21 @@ final class SpareFiles {
         }
         try {
             if (isPaced) {
-                truncateInSteps(file.path());
+                truncateInSteps(file.name());
             }
-            Files.delete(file.path());
+            disk.deleteFile(file.name());
         } catch (IOException exception) {
-            throw new StorageException("cannot delete segment: file=" + file.path(), exception);
+            throw new StorageException("cannot delete segment: file=" + disk.describeFile(file.name()), exception);
         }
         return file;
     }
 
-    private static void truncateInSteps(Path path) throws IOException {
-        try (var channel = FileChannel.open(path, WRITE)) {
-            for (long size = channel.size() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
-                long startNanos = System.nanoTime();
-                channel.truncate(size);
-                LockSupport.parkNanos(
-                        Math.min(MAX_PAUSE_NANOS, (System.nanoTime() - startNanos) * PAUSE_PER_STEP_TIME));
+    private void truncateInSteps(String name) throws IOException {
+        try (var file = disk.openSegmentFile(name)) {
+            for (long size = file.getSizeBytes() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
+                long startNanos = clock.getNanos();
+                file.truncateTo(size);
+                clock.pause(Math.min(MAX_PAUSE_NANOS, (clock.getNanos() - startNanos) * PAUSE_PER_STEP_TIME));
             }
         }
     }

@@ -30,12 +30,12 @@ final class CommitScanner {
     }
 
     /**
-     * Verifies that a power loss explains everything after the segment's last complete commit.
+     * Moves the segment's end past a damaged commit. Returns false if a power loss explains everything after the end.
      *
      * <p>A commit is written only after its predecessor was synced. So a sector of a later commit proves that the
      * incomplete one was acknowledged, and an invalid sector within it cannot come from a torn write.
      */
-    static void verifyTail(WalSegment segment) throws IOException {
+    static boolean skipDamagedCommit(WalSegment segment) throws IOException {
         int tailStart = segment.getEndSector();
         int tailEnd = tailStart + Sector.SECTORS_PER_BLOCK;
         int firstDamagedSector = Integer.MAX_VALUE;
@@ -43,17 +43,19 @@ final class CommitScanner {
         for (int firstSector = tailStart; firstSector < fileEnd; firstSector += SECTORS_PER_READ) {
             for (Sector sector : segment.readSectors(firstSector, Math.min(SECTORS_PER_READ, fileEnd - firstSector))) {
                 if (sector.belongsToSegment(segment.getNumber())) {
-                    if (sector.getCommitStart() != tailStart) {
-                        throw segment.createCorruptionException("commit is incomplete but has a successor", tailStart);
+                    if (sector.getCommitStart() > tailStart) {
+                        segment.markRecoveredThrough(sector.getCommitStart());
+                        return true;
                     }
-                    tailEnd = tailStart + Sector.countSectors(sector.getCommitBytes());
+                    tailEnd = sector.getCommitStart() + Sector.countSectors(sector.getCommitBytes());
                 } else if (sector.index() < firstDamagedSector && sector.isDamaged()) {
                     firstDamagedSector = sector.index();
                 }
             }
         }
         if (firstDamagedSector < tailEnd) {
-            throw segment.createCorruptionException("sector of the last commit is damaged", firstDamagedSector);
+            segment.markRecoveredThrough(tailEnd);
         }
+        return firstDamagedSector < tailEnd;
     }
 }

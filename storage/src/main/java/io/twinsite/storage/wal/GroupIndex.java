@@ -23,6 +23,8 @@ final class GroupIndex {
     private long lastIndex;
     private long lastTerm;
     private long lastTermStartIndex;
+    private long lastLostIndex;
+    private boolean isEndUncertain;
     private byte @Nullable [] state;
 
     /** No higher than the segments of the latest state record and of the latest record of the base. */
@@ -56,6 +58,25 @@ final class GroupIndex {
         return lastIndex;
     }
 
+    /** Returns the last retained entry of which only the term is known, or 0. */
+    long getLastLostIndex() {
+        return lastLostIndex > baseIndex ? lastLostIndex : 0;
+    }
+
+    /** Returns whether a lost commit may have held later entries. */
+    boolean isEndUncertain() {
+        return isEndUncertain;
+    }
+
+    void setEndUncertain(boolean isUncertain) {
+        isEndUncertain = isUncertain;
+    }
+
+    void appendLostEntry(long term, int segmentNumber) {
+        appendEntry(lastIndex + 1, term, WalAddress.encodeAddress(segmentNumber, WalAddress.LOST_OFFSET));
+        lastLostIndex = lastIndex;
+    }
+
     boolean containsEntry(long index) {
         return index > baseIndex && index <= lastIndex;
     }
@@ -77,6 +98,7 @@ final class GroupIndex {
     /** Stores the entry at {@code index} in (baseIndex, lastIndex + 1], and discards the later ones. */
     void appendEntry(long index, long term, long address) {
         if (index <= lastIndex) {
+            lastLostIndex = Math.min(lastLostIndex, index - 1);
             termStarts.subList(findTermStart(index - 1) + 1, termStarts.size()).clear();
             cacheLastTerm();
         }
@@ -108,6 +130,7 @@ final class GroupIndex {
     }
 
     void resetEntries(long index, long term) {
+        lastLostIndex = 0;
         termStarts.clear();
         termStarts.add(new TermStart(index, term));
         cacheLastTerm();

@@ -1,7 +1,9 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.storage.BitErrors;
 import io.twinsite.storage.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
 
 /**
@@ -39,14 +41,17 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         buffer.putInt(offset, computeChecksum());
     }
 
-    /** Returns whether the sector is valid and was not left by an earlier use of a recycled file. */
+    /** Corrects a flipped bit, and returns whether the sector is valid and not from an earlier use of its file. */
     boolean belongsToSegment(int segmentNumber) {
+        return isIntact(segmentNumber) || (tryCorrectBit() && isIntact(segmentNumber));
+    }
+
+    boolean isIntact(int segmentNumber) {
         return buffer.getInt(offset + SEGMENT_NUMBER_OFFSET) == segmentNumber && hasValidChecksum();
     }
 
     boolean isDamaged() {
-        return !hasValidChecksum()
-                && !buffer.slice(offset, Disk.SECTOR_BYTES).equals(ByteBuffer.allocate(Disk.SECTOR_BYTES));
+        return !hasValidChecksum() && !isUnwritten() && !tryCorrectBit();
     }
 
     /** Returns the index of the first sector of this sector's commit. */
@@ -58,6 +63,19 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         return buffer.getInt(offset + COMMIT_BYTES_OFFSET);
     }
 
+    private boolean isUnwritten() {
+        return BitSet.valueOf(buffer.slice(offset, Disk.SECTOR_BYTES)).cardinality() <= 1;
+    }
+
+    private boolean tryCorrectBit() {
+        int syndrome = buffer.getInt(offset) ^ computeChecksum();
+        if (Integer.bitCount(syndrome) == 1) {
+            buffer.putInt(offset, computeChecksum());
+            return true;
+        }
+        return syndrome != 0 && !isUnwritten() && BitErrors.tryCorrectBit(getChecksummedBytes(), syndrome);
+    }
+
     private boolean hasValidChecksum() {
         return buffer.getInt(offset) == computeChecksum();
     }
@@ -65,7 +83,11 @@ record Sector(ByteBuffer buffer, int offset, int index) {
     // Including the index detects a sector that was written to the wrong position.
     private int computeChecksum() {
         var crc = new CRC32C();
-        crc.update(buffer.slice(offset + Integer.BYTES, Disk.SECTOR_BYTES - Integer.BYTES));
+        crc.update(getChecksummedBytes());
         return (int) crc.getValue() ^ index;
+    }
+
+    private ByteBuffer getChecksummedBytes() {
+        return buffer.slice(offset + Integer.BYTES, Disk.SECTOR_BYTES - Integer.BYTES);
     }
 }

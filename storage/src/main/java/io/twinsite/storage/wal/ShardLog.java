@@ -61,8 +61,22 @@ public final class ShardLog {
     }
 
     public void putState(int groupId, byte[] state) {
-        getGroupForMetadataChange(groupId).setState(state);
+        GroupIndex group = getGroupForMetadataChange(groupId);
+        group.setState(state);
         openBatch.addState(groupId, state);
+        if (group.isEndUncertain()) {
+            repeatLogEnd(groupId, group);
+        }
+    }
+
+    /** Returns whether recovery met damage that may have held the group's last entries, until {@link #putState}. */
+    public boolean isLogEndUncertain(int groupId) {
+        return getGroup(groupId).isEndUncertain();
+    }
+
+    /** Returns the last entry of which recovery could determine only the term, or 0. */
+    public long getLastLostIndex(int groupId) {
+        return getGroup(groupId).getLastLostIndex();
     }
 
     public long getFirstIndex(int groupId) {
@@ -85,8 +99,8 @@ public final class ShardLog {
         return log.prefetchBytes(getDurableAddress(groupId, index));
     }
 
-    /** Reads back an entry of a batch that {@link #pollDurableBatch} has covered, and verifies its checksums. */
-    public WalEntry readEntry(int groupId, long index) {
+    /** Reads back an entry of a batch that {@link #pollDurableBatch} has covered, or returns null if it is damaged. */
+    public @Nullable WalEntry readEntry(int groupId, long index) {
         return log.readEntry(getDurableAddress(groupId, index), getTerm(groupId, index));
     }
 
@@ -156,7 +170,10 @@ public final class ShardLog {
      * groups until that group is compacted.
      */
     public void reclaimSpace(CompactionHandler handler) {
-        int targetSegment = log.getActiveSegmentNumber() - options.retainedSegmentCount() + 1;
+        if (pendingBatches.isEmpty() && log.isRetirementDue()) {
+            submitBatch();
+        }
+        int targetSegment = log.getReleaseTarget();
         if (targetSegment <= releaseSegment || durableBatchNumber < releaseBatchNumber) {
             return;
         }
@@ -210,6 +227,20 @@ public final class ShardLog {
             }
         }
         return group.getFirstEntrySegment();
+    }
+
+    /** Writes the log's last position again, so that a later recovery finds it after the same damage. */
+    private void repeatLogEnd(int groupId, GroupIndex group) {
+        group.setEndUncertain(false);
+        long index = group.getLastIndex();
+        if (!group.containsEntry(index)) {
+            openBatch.addReset(groupId, index, group.getTerm(index));
+            return;
+        }
+        WalEntry entry = WalAddress.isPending(group.getAddress(index)) ? null : readEntry(groupId, index);
+        if (entry != null) {
+            openBatch.addEntry(groupId, index, entry.term(), entry.type(), entry.payload());
+        }
     }
 
     private void resolveAddresses(WalBatch batch, long batchNumber) {

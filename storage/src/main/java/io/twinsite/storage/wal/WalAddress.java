@@ -5,6 +5,9 @@ final class WalAddress {
     /** Numbers from this one up identify a batch that is not durable yet, and sort after every segment. */
     private static final int FIRST_PENDING_NUMBER = 1 << 30;
 
+    /** The offset of an entry whose commit was lost. */
+    static final int LOST_OFFSET = Integer.MAX_VALUE;
+
     private WalAddress() {}
 
     static long encodeAddress(int segmentNumber, int offset) {

@@ -11,7 +11,7 @@ import io.twinsite.storage.disk.Disk;
  */
 public record WalOptions(int shardCount, int segmentBytes, int retainedSegmentCount) {
     private static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
-    private static final int MIN_SEGMENT_COUNT = 2;
+    static final int MIN_SEGMENT_COUNT = 2;
 
     public WalOptions {
         if (segmentBytes <= 0 || segmentBytes % Disk.BLOCK_BYTES != 0 || retainedSegmentCount < MIN_SEGMENT_COUNT) {

@@ -1,7 +1,6 @@
 package io.twinsite.storage.wal;
 
 import io.twinsite.model.ByteReader;
-import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.List;
@@ -14,12 +13,11 @@ final class WalRecovery implements WalBatch.RecordVisitor {
     private static final int PREFETCH_DISTANCE = 2;
 
     private final SegmentSet segments;
-    private final SortedMap<Integer, GroupIndex> groups = new TreeMap<>();
-    private final SortedMap<Integer, Base> latestBases = new TreeMap<>();
+    private final SortedMap<Integer, GroupReplay> groups = new TreeMap<>();
     private int firstSegmentNumber = SegmentSet.INITIAL_SEGMENT_NUMBER;
     private long commitAddress;
 
-    private record Base(long index, long term) {}
+    private boolean hasLostCommit;
 
     private WalRecovery(SegmentSet segments) {
         this.segments = segments;
@@ -32,32 +30,43 @@ final class WalRecovery implements WalBatch.RecordVisitor {
         if (!fileNumbers.isEmpty()) {
             recovery.replaySegments(fileNumbers);
         }
-        recovery.groups.forEach(WalRecovery::verifyGroup);
-        return recovery.groups;
+        var indexes = new TreeMap<Integer, GroupIndex>();
+        recovery.groups.forEach(
+                (groupId, group) -> indexes.put(groupId, group.finishReplay(recovery.firstSegmentNumber)));
+        return indexes;
     }
 
     private void replaySegments(List<Integer> fileNumbers) throws IOException {
         // Read the headers from the newest down, because the newest names the oldest segment that is required.
         var headers = new TreeMap<Integer, SegmentHeader>();
-        for (int number = fileNumbers.getLast(); number >= firstSegmentNumber; number--) {
-            SegmentHeader header = fileNumbers.contains(number) ? readHeader(segments.openSegment(number)) : null;
+        int lastNumber = fileNumbers.getLast();
+        for (int number : fileNumbers.reversed()) {
+            if (number < firstSegmentNumber) {
+                break;
+            }
+            WalSegment segment = segments.openSegment(number);
+            SegmentHeader header = readHeader(segment);
             if (header != null) {
                 headers.put(number, header);
                 firstSegmentNumber = Math.max(firstSegmentNumber, header.firstSegmentNumber());
-            } else if (number == fileNumbers.getLast()) {
-                CommitScanner.verifyTail(segments.getSegment(number));
+            } else if (number == fileNumbers.getLast() && !CommitScanner.skipDamagedCommit(segment)) {
                 segments.closeSegment(number);
+                lastNumber--;
             } else {
-                throw new CorruptionException(
-                        "write-ahead log segment is missing or has no header: file=" + WalSegment.getFileName(number));
+                segment.markRecoveredThrough(Sector.SECTORS_PER_BLOCK);
+                segments.recordDamage(number);
             }
         }
-        for (int number : headers.keySet()) {
+        for (int number = firstSegmentNumber; number <= lastNumber; number++) {
             if (headers.containsKey(number + PREFETCH_DISTANCE)) {
                 DiskFile file = segments.getSegment(number + PREFETCH_DISTANCE).getFile();
                 var _ = file.prefetchRange(0, file.getSizeBytes());
             }
-            replaySegment(segments.getSegment(number), headers.get(number + 1));
+            if (fileNumbers.contains(number)) {
+                replaySegment(segments.getSegment(number), headers.get(number + 1), number == lastNumber);
+            } else {
+                recordLostCommit(number);
+            }
         }
     }
 
@@ -68,58 +77,58 @@ final class WalRecovery implements WalBatch.RecordVisitor {
         return commit == null ? null : SegmentHeader.decodeHeader(commit);
     }
 
-    private void replaySegment(WalSegment segment, @Nullable SegmentHeader nextHeader) throws IOException {
-        commitAddress = segment.getEndAddress();
-        byte[] commit;
-        while ((commit = CommitScanner.readNextCommit(segment)) != null) {
-            WalBatch.decodeRecords(new ByteReader(commit), this);
+    private void replaySegment(WalSegment segment, @Nullable SegmentHeader nextHeader, boolean isLast)
+            throws IOException {
+        while (nextHeader == null || segment.getEndSector() < nextHeader.previousEndSector()) {
             commitAddress = segment.getEndAddress();
+            byte[] commit = CommitScanner.readNextCommit(segment);
+            if (commit != null) {
+                WalBatch.decodeRecords(new ByteReader(commit), this);
+                continue;
+            }
+            boolean wasSkipped = CommitScanner.skipDamagedCommit(segment);
+            if (wasSkipped || !isLast) {
+                recordLostCommit(segment.getNumber());
+            }
+            if (!wasSkipped) {
+                return;
+            }
         }
-        if (nextHeader == null) {
-            CommitScanner.verifyTail(segment);
-        } else if (segment.getEndSector() != nextHeader.previousEndSector()) {
-            throw segment.createCorruptionException("commit of a closed segment is damaged", segment.getEndSector());
-        }
+    }
+
+    private void recordLostCommit(int segmentNumber) {
+        hasLostCommit = true;
+        segments.recordDamage(segmentNumber);
+        groups.values().forEach(GroupReplay::recordLostCommit);
     }
 
     @Override
     public void visitEntry(int groupId, long index, long term, int offset) {
-        GroupIndex group = getGroup(groupId);
-        if (index <= group.getBaseIndex() || index > group.getLastIndex() + 1) {
-            // The predecessor was in a recycled segment, so later records compact or overwrite up to this entry.
-            Base base = latestBases.getOrDefault(groupId, new Base(0, 0));
-            group.resetEntries(index - 1, index - 1 == base.index() ? base.term() : GroupIndex.UNKNOWN_TERM);
-        }
-        group.appendEntry(index, term, commitAddress + offset);
+        getGroup(groupId).replayEntry(index, term, commitAddress + offset);
     }
 
     @Override
     public void visitState(int groupId, byte[] state) {
-        getGroup(groupId).setState(state);
+        getGroup(groupId).replayState(state);
     }
 
     @Override
     public void visitCompact(int groupId, long index, long term) {
-        latestBases.put(groupId, new Base(index, term));
-        getGroup(groupId).compactEntries(index, term);
+        getGroup(groupId).replayCompact(index, term);
     }
 
     @Override
     public void visitReset(int groupId, long index, long term) {
-        latestBases.put(groupId, new Base(index, term));
-        getGroup(groupId).resetEntries(index, term);
+        getGroup(groupId).replayReset(index, term);
     }
 
-    private GroupIndex getGroup(int groupId) {
-        GroupIndex group = groups.computeIfAbsent(groupId, _ -> new GroupIndex());
-        group.setMetadataSegment(firstSegmentNumber);
-        return group;
-    }
-
-    private static void verifyGroup(int groupId, GroupIndex group) {
-        if (group.getTerm(group.getBaseIndex()) == GroupIndex.UNKNOWN_TERM) {
-            throw new CorruptionException(
-                    "write-ahead log entry is missing: groupId=%d, index=%d".formatted(groupId, group.getBaseIndex()));
-        }
+    private GroupReplay getGroup(int groupId) {
+        return groups.computeIfAbsent(groupId, _ -> {
+            var group = new GroupReplay();
+            if (hasLostCommit) {
+                group.recordLostCommit();
+            }
+            return group;
+        });
     }
 }

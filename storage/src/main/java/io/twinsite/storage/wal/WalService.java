@@ -1,6 +1,7 @@
 package io.twinsite.storage.wal;
 
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -19,6 +21,8 @@ public final class WalService implements AutoCloseable {
     private final Semaphore submitSignal = new Semaphore(0);
     private final WriteAheadLog log;
     private volatile boolean isClosed;
+    private volatile long commitStartNanos;
+    private volatile boolean isCommitting;
 
     /** Recovers the log in the existing {@code directory}; throws as {@link WriteAheadLog#open} does. */
     public WalService(Path directory, WalOptions options) {
@@ -27,6 +31,11 @@ public final class WalService implements AutoCloseable {
         } catch (IOException exception) {
             throw new StorageException("cannot open the write-ahead log: directory=" + directory, exception);
         }
+    }
+
+    /** Returns the age of the commit in progress, or 0. */
+    public long getCommitAgeMillis() {
+        return isCommitting ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - commitStartNanos) : 0;
     }
 
     public WriteAheadLog getLog() {
@@ -66,11 +75,18 @@ public final class WalService implements AutoCloseable {
     private void commitUntilClosed(long minIntervalNanos, IntConsumer durabilityListener) {
         while (!isClosed) {
             if (log.hasSubmittedBatches()) {
-                long nextCommitNanos = System.nanoTime() + minIntervalNanos;
+                commitStartNanos = System.nanoTime();
+                isCommitting = true;
+                long nextCommitNanos = commitStartNanos + minIntervalNanos;
                 log.writeCommit();
+                if (log.isWaitingForSpace()) {
+                    LockSupport.parkNanos(DiskFull.RETRY_INTERVAL_NANOS);
+                    continue;
+                }
                 log.syncCommit(durabilityListener);
                 LockSupport.parkNanos(nextCommitNanos - System.nanoTime());
             } else {
+                isCommitting = false;
                 submitSignal.acquireUninterruptibly();
             }
             submitSignal.drainPermits();

@@ -3,6 +3,7 @@ package io.twinsite.storage.wal;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ public final class WriteAheadLog implements AutoCloseable {
      */
     private static final int READ_CACHE_BYTES = 256 << 20;
 
+    /** A restart starts one segment and prepares another. */
+    private static final int SEGMENTS_PER_RESTART = 2;
+
     private final WalOptions options;
     private final SegmentSet segments;
     private final Runnable submitListener;
@@ -36,6 +40,8 @@ public final class WriteAheadLog implements AutoCloseable {
     private final Queue<WalBatch> submittedBatches = new ConcurrentLinkedQueue<>();
     private final List<WalBatch> commitBatches = new ArrayList<>();
     private volatile WalSegment activeSegment;
+    private volatile int segmentCountLimit = Integer.MAX_VALUE;
+    private volatile boolean isWaitingForSpace;
     private long commitAddress;
     private int commitBytes;
     private @Nullable StorageException failure;
@@ -58,7 +64,6 @@ public final class WriteAheadLog implements AutoCloseable {
     /**
      * Recovers the log on {@code disk} for use without background threads.
      *
-     * @throws CorruptionException if a record that may have been acknowledged is damaged or missing
      * @throws StorageException if the disk fails
      */
     public static WriteAheadLog open(Disk disk, WalOptions options) {
@@ -84,37 +89,60 @@ public final class WriteAheadLog implements AutoCloseable {
         return (long) segments.getSegmentCount() * options.segmentBytes();
     }
 
+    /** Returns whether a segment with known damage is still in use. Thread-safe. */
+    public boolean hasDamagedSegment() {
+        return segments.getLastDamagedNumber() > 0;
+    }
+
+    public WalScrubber createScrubber() {
+        return new WalScrubber(segments);
+    }
+
     /** Returns whether {@link #writeCommit} has work. Thread-safe. */
     public boolean hasSubmittedBatches() {
-        return !submittedBatches.isEmpty();
+        return isWaitingForSpace || !submittedBatches.isEmpty();
+    }
+
+    /** While {@code isScarce}, the log recycles the segments that it has instead of adding more. One thread may call it. */
+    public void setSpaceScarce(boolean isScarce) {
+        if (!isScarce) {
+            segmentCountLimit = Integer.MAX_VALUE;
+        } else if (segmentCountLimit == Integer.MAX_VALUE) {
+            segmentCountLimit =
+                    Math.max(WalOptions.MIN_SEGMENT_COUNT, segments.getSegmentCount() - SEGMENTS_PER_RESTART);
+        }
+    }
+
+    /** Returns whether the last {@link #writeCommit} found no space. It must then be repeated instead of synced. */
+    public boolean isWaitingForSpace() {
+        return isWaitingForSpace;
     }
 
     /** Writes the submitted batches of all shards, up to a size limit, as one commit. */
     public void writeCommit() {
         throwIfFailed();
-        if (!commitBatches.isEmpty()) {
-            throw new IllegalStateException("the previous commit is not synced: commitBytes=" + commitBytes);
+        if (!isWaitingForSpace) {
+            collectBatches();
         }
-        commitBytes = 0;
-        var parts = new ArrayList<ByteBuffer>();
-        while (commitBytes < TARGET_COMMIT_BYTES && hasSubmittedBatches()) {
-            WalBatch batch = submittedBatches.remove();
-            commitBatches.add(batch);
-            parts.add(batch.wrapRecords());
-            commitBytes += batch.getSizeBytes();
-        }
+        boolean isRepeatable = true;
         try {
-            if (isRotationRequired()) {
-                int requiredSegment = shards.stream()
-                        .mapToInt(ShardLog::getFirstRequiredSegment)
-                        .min()
-                        .orElseThrow();
+            int requiredSegment = findRequiredSegment();
+            if (isRotationRequired(requiredSegment) || isRetirementDue()) {
+                segments.completePreparation();
+                isRepeatable = false;
                 activeSegment = segments.startNextSegment(requiredSegment, writeBuffer);
+                isRepeatable = true;
             }
+            var parts = new ArrayList<ByteBuffer>(commitBatches.size());
+            commitBatches.forEach(batch -> parts.add(batch.wrapRecords()));
             commitAddress = activeSegment.getEndAddress();
             activeSegment.appendCommit(parts, commitBytes, writeBuffer);
+            isWaitingForSpace = false;
         } catch (IOException | RuntimeException exception) {
-            throw recordFailure("write", exception);
+            if (!isRepeatable || !DiskFull.isCauseOf(exception)) {
+                throw recordFailure("write", exception);
+            }
+            isWaitingForSpace = true;
         }
     }
 
@@ -125,6 +153,9 @@ public final class WriteAheadLog implements AutoCloseable {
      */
     public void syncCommit(IntConsumer durabilityListener) {
         throwIfFailed();
+        if (isWaitingForSpace) {
+            throw new StorageException("the commit waits for disk space: commitBytes=" + commitBytes);
+        }
         try {
             if (commitBytes > 0) {
                 activeSegment.getFile().syncData();
@@ -153,6 +184,10 @@ public final class WriteAheadLog implements AutoCloseable {
         submitListener.run();
     }
 
+    int getRetainedSegmentCount() {
+        return Math.min(options.retainedSegmentCount(), segmentCountLimit);
+    }
+
     int getActiveSegmentNumber() {
         return activeSegment.getNumber();
     }
@@ -167,16 +202,62 @@ public final class WriteAheadLog implements AutoCloseable {
         return segment.getPrefetch().isLoading(sectorIndex);
     }
 
+    /** Returns null if the entry is lost, damaged or unreadable. */
+    @Nullable
     WalEntry readEntry(long address, long term) {
+        if (WalAddress.getOffset(address) == WalAddress.LOST_OFFSET) {
+            return null;
+        }
         WalSegment segment = segments.getSegment(WalAddress.getSegmentNumber(address));
         try {
             return segment.readEntry(WalAddress.getOffset(address), term);
-        } catch (IOException exception) {
-            throw new StorageException(describeFailure("read", segment), exception);
+        } catch (IOException | CorruptionException _) {
+            segments.recordDamage(segment.getNumber());
+            return null;
         }
     }
 
-    private boolean isRotationRequired() {
+    /** Returns the segment below which the shards should release all: the surplus ones and the damaged ones. */
+    int getReleaseTarget() {
+        int activeNumber = getActiveSegmentNumber();
+        int retainedNumber = activeNumber - getRetainedSegmentCount() + 1;
+        return hasDamagedSegment()
+                ? Math.max(retainedNumber, Math.min(segments.getLastDamagedNumber() + 1, activeNumber))
+                : retainedNumber;
+    }
+
+    /** Returns whether a rotation would close or retire a damaged segment. */
+    boolean isRetirementDue() {
+        int damagedNumber = segments.getLastDamagedNumber();
+        return damagedNumber > 0
+                && (getActiveSegmentNumber() <= damagedNumber || findRequiredSegment() > damagedNumber);
+    }
+
+    private void collectBatches() {
+        if (!commitBatches.isEmpty()) {
+            throw new IllegalStateException("the previous commit is not synced: commitBytes=" + commitBytes);
+        }
+        commitBytes = 0;
+        while (commitBytes < TARGET_COMMIT_BYTES && hasSubmittedBatches()) {
+            commitBatches.add(submittedBatches.remove());
+            commitBytes += commitBatches.getLast().getSizeBytes();
+        }
+    }
+
+    private int findRequiredSegment() {
+        int requiredSegment = Integer.MAX_VALUE;
+        for (ShardLog shard : shards) {
+            requiredSegment = Math.min(requiredSegment, shard.getFirstRequiredSegment());
+        }
+        return requiredSegment;
+    }
+
+    private boolean isRotationRequired(int requiredSegment) {
+        // Only a rotation retires segments, and a full node writes too little to cause one.
+        if (segmentCountLimit != Integer.MAX_VALUE
+                && requiredSegment >= segments.getFirstNumber() + SEGMENTS_PER_RESTART) {
+            return true;
+        }
         int endSector = activeSegment.getEndSector();
         boolean holdsOnlyHeader = endSector == Sector.SECTORS_PER_BLOCK;
         return commitBytes > 0

@@ -7,6 +7,7 @@ import io.twinsite.storage.disk.DataDirectory.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,6 +16,20 @@ class DataDirectoryTest {
 
     @TempDir
     Path root;
+
+    @Test
+    void keepsActivatedVersionAndHidesExistingDataFromOtherUsers() throws IOException {
+        try (var directory = DataDirectory.open(root, IDENTITY)) {
+            directory.activateClusterVersion(2);
+        }
+        Files.setPosixFilePermissions(root.resolve("current"), PosixFilePermissions.fromString("rwxr-xr-x"));
+
+        try (var directory = DataDirectory.open(root, IDENTITY)) {
+            assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(2);
+        }
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("current"))))
+                .isEqualTo("rwx------");
+    }
 
     @Test
     void refusesDirectoryInUseUntilItIsClosed() {
@@ -45,16 +60,16 @@ class DataDirectoryTest {
     }
 
     @Test
-    void keepsOnlyLatestQuarantinedData() throws IOException {
-        try (var directory = DataDirectory.open(root, IDENTITY)) {
-            Files.writeString(directory.getWalDirectory().resolve("segment"), "first");
-            directory.quarantineData();
-            Files.writeString(directory.getWalDirectory().resolve("segment"), "second");
+    void quarantinesEngineAndKeepsLog(@TempDir Path path) throws IOException {
+        try (var directory = DataDirectory.open(path, new DataDirectory.Identity("cluster", "east-1", 4))) {
+            Path logFile = Files.writeString(directory.getWalDirectory().resolve("file"), "log");
+            for (String text : new String[] {"first", "second"}) {
+                Files.writeString(directory.getEngineDirectory().resolve("file"), text);
 
-            Path quarantine = directory.quarantineData();
-
-            assertThat(quarantine.resolve("wal/segment")).hasContent("second");
-            assertThat(directory.getWalDirectory()).isEmptyDirectory();
+                assertThat(directory.quarantineData().resolve("file")).hasContent(text);
+                assertThat(directory.getEngineDirectory()).isEmptyDirectory();
+                assertThat(logFile).hasContent("log");
+            }
         }
     }
 }

@@ -81,6 +81,21 @@ class SpaceReclaimerTest {
         assertThat(database.getOptions(family).enableBlobGarbageCollection()).isFalse();
     }
 
+    @Test
+    void mergesSmallFilesOfSlowlyGrowingBacklog() throws RocksDBException {
+        int finalChunkCount = CHUNK_COUNT + 80;
+
+        for (int index = CHUNK_COUNT; index < finalChunkCount; index++) {
+            database.put(family, createKey(index), new byte[CHUNK_BYTES]);
+            reclaimer.compactFamily(family);
+        }
+
+        assertThat(listBlobFiles().size()).isLessThanOrEqualTo(32);
+        for (int index = 0; index < finalChunkCount; index++) {
+            assertThat(database.get(family, createKey(index))).hasSize(CHUNK_BYTES);
+        }
+    }
+
     private List<File> listBlobFiles() {
         return Arrays.stream(directory.toFile().listFiles((_, name) -> name.endsWith(".blob")))
                 .sorted()

@@ -28,9 +28,9 @@ class SegmentBackendTest {
         try (var segments = new SegmentTable(directory);
                 var index = new PartitionIndex(0, segments);
                 var compactor = new SegmentCompactor(segments, List.of(index));
-                var prefetcher = new Prefetcher(segments, "prefetch-");
                 var appender = new SegmentAppender(segments, SEGMENT_BYTES);
                 var cacheSlots = new CacheSlots(CachedDocuments.SLOT_COUNT)) {
+            var prefetcher = new Prefetcher(segments, Runnable::run);
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
             var collector = new GarbageCollector(segments, compactor, sorter, epochs, SEGMENT_BYTES, Duration.ZERO);

@@ -3,7 +3,6 @@ package io.twinsite.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.memory.MemoryDisk;
@@ -41,13 +40,16 @@ class WriteAheadLogTest {
     }
 
     @Test
-    void reportsFlippedBitInAnyCommitIncludingTheLast() throws IOException {
+    void correctsFlippedBitInAnyCommitIncludingTheLast() throws IOException {
         commitEntries(2);
 
         for (long bitIndex = 0; bitIndex < 3 * BLOCK_BITS; bitIndex += 61) {
             MemoryDisk damagedDisk = disk.copyDisk();
             damagedDisk.flipBit(FIRST_FILE, bitIndex);
-            assertCorrupt(damagedDisk);
+            ShardLog reopened = WriteAheadLog.open(damagedDisk, OPTIONS).getShard(0);
+            assertThat(reopened.isLogEndUncertain(0)).isFalse();
+            assertThat(reopened.readEntry(0, 1).payload()).isEqualTo(PAYLOAD);
+            assertThat(reopened.readEntry(0, 2).payload()).isEqualTo(PAYLOAD);
         }
     }
 
@@ -62,12 +64,54 @@ class WriteAheadLogTest {
     }
 
     @Test
-    void reportsLostCommitThatHasSuccessor() throws IOException {
-        commitEntries(3);
-
+    void attributesLostCommitToGroupsThatItMayCover() throws IOException {
+        shard.putState(0, PAYLOAD);
+        shard.putState(2, PAYLOAD);
+        shard.putState(4, PAYLOAD);
+        submitEntry(2);
+        submitEntry(4);
+        commitEntries(2);
+        submitEntry(2);
+        commitEntries(1);
         zeroBlock(2);
 
-        assertCorrupt(disk);
+        var reopenedLog = WriteAheadLog.open(disk, OPTIONS);
+        ShardLog reopened = reopenedLog.getShard(0);
+
+        assertThat(reopened.getLastLostIndex(0)).isEqualTo(2);
+        assertThat(reopened.readEntry(0, 2)).isNull();
+        assertThat(reopened.readEntry(0, 3).payload()).isEqualTo(PAYLOAD);
+        assertThat(reopened.getLastLostIndex(2)).isZero();
+        assertThat(IntStream.of(0, 2, 4).filter(reopened::isLogEndUncertain)).containsExactly(4);
+
+        reopened.putState(4, PAYLOAD);
+        reopened.submitBatch();
+        reopenedLog.writeCommit();
+        ShardLog confirmed = WriteAheadLog.open(disk, OPTIONS).getShard(0);
+
+        assertThat(confirmed.isLogEndUncertain(4)).isFalse();
+        assertThat(confirmed.readEntry(4, 1).payload()).isEqualTo(PAYLOAD);
+    }
+
+    @Test
+    void retiresSegmentInWhichScrubFindsDamage() throws IOException {
+        shard.putState(0, PAYLOAD);
+        commitEntries(2);
+        zeroBlock(1);
+
+        log.createScrubber().verifyNextRange();
+        assertThat(log.hasDamagedSegment()).isTrue();
+        for (int tickIndex = 0; tickIndex < 5; tickIndex++) {
+            shard.reclaimSpace((groupId, index) -> shard.compactLog(groupId, index, 1));
+            log.getShard(1).reclaimSpace((_, _) -> {});
+            log.writeCommit();
+            log.syncCommit(shardIndex -> log.getShard(shardIndex).pollDurableBatch());
+        }
+
+        var reopened = WriteAheadLog.open(disk, OPTIONS);
+        assertThat(reopened.hasDamagedSegment()).isFalse();
+        assertThat(reopened.getShard(0).getState(0)).isEqualTo(PAYLOAD);
+        assertThat(reopened.getShard(0).getLastIndex(0)).isEqualTo(2);
     }
 
     @Test
@@ -76,7 +120,7 @@ class WriteAheadLogTest {
 
         zeroBlock(BLOCKS_PER_SEGMENT - 1);
 
-        assertCorrupt(disk);
+        assertLogEndUncertain(disk);
     }
 
     @Test
@@ -85,7 +129,7 @@ class WriteAheadLogTest {
 
         disk.deleteFile(FIRST_FILE);
 
-        assertCorrupt(disk);
+        assertLogEndUncertain(disk);
     }
 
     @Test
@@ -93,8 +137,10 @@ class WriteAheadLogTest {
         commitEntries(1);
 
         disk.flipBit(FIRST_FILE, BLOCK_BITS + 200);
+        disk.flipBit(FIRST_FILE, BLOCK_BITS + 300);
 
-        assertThatThrownBy(() -> shard.readEntry(0, 1)).isInstanceOf(CorruptionException.class);
+        assertThat(shard.readEntry(0, 1)).isNull();
+        assertThat(log.hasDamagedSegment()).isTrue();
     }
 
     @Test
@@ -120,13 +166,22 @@ class WriteAheadLogTest {
     }
 
     @Test
-    void keepsAcknowledgedEntriesWhenDiskFills() {
+    void keepsAcknowledgedEntriesWhenDiskFillsAndResumesWithSpace() {
         disk.setCapacityBytes(disk.getUsedBytes());
 
-        assertThatThrownBy(() -> commitEntries(100)).hasMessageContaining("No space left");
+        assertThatThrownBy(() -> commitEntries(100)).hasMessageContaining("waits for disk space");
 
         assertThat(WriteAheadLog.open(disk.copyDisk(), OPTIONS).getShard(0).getLastIndex(0))
                 .isPositive()
+                .isEqualTo(shard.pollDurableBatch());
+
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        log.writeCommit();
+        log.syncCommit(_ -> {});
+        commitEntries(1);
+
+        assertThat(WriteAheadLog.open(disk.copyDisk(), OPTIONS).getShard(0).getLastIndex(0))
+                .isEqualTo(shard.getLastIndex(0))
                 .isEqualTo(shard.pollDurableBatch());
     }
 
@@ -187,9 +242,8 @@ class WriteAheadLogTest {
         disk.openFile(FIRST_FILE).writeBlocks(blockIndex * Disk.BLOCK_BYTES, ByteBuffer.allocate(Disk.BLOCK_BYTES));
     }
 
-    private static void assertCorrupt(MemoryDisk damagedDisk) {
-        assertThatThrownBy(() -> WriteAheadLog.open(damagedDisk, OPTIONS))
-                .isInstanceOf(CorruptionException.class)
-                .hasMessageContaining(FIRST_FILE);
+    private static void assertLogEndUncertain(MemoryDisk damagedDisk) {
+        var reopened = WriteAheadLog.open(damagedDisk, OPTIONS);
+        assertThat(reopened.getShard(0).isLogEndUncertain(0)).isTrue();
     }
 }

@@ -1,9 +1,11 @@
 package io.twinsite.store.api;
 
+import io.twinsite.model.Limits;
+
 /**
- * The precondition of a write, tested when the write lands.
+ * The precondition of a write, tested when the write arrives and again when it lands.
  *
- * @param cas for {@code Kind.CAS}, a CAS value (positive) or a lock token (negative)
+ * @param cas for {@code Kind.CAS}, a CAS value or a lock token
  */
 public record Condition(Kind kind, long cas) {
     /** The CAS that a locked document reports. It equals no CAS value and no lock token. */
@@ -21,9 +23,9 @@ public record Condition(Kind kind, long cas) {
         CAS
     }
 
-    /** Returns whether the write claims to come from the lock's holder. */
+    /** Returns whether the write claims to come from the lock's holder. Cluster version 1 issues negative tokens. */
     public boolean hasLockToken() {
-        return kind == Kind.CAS && cas < LOCK_SENTINEL;
+        return kind == Kind.CAS && (cas >= Limits.MIN_LOCK_TOKEN || cas < LOCK_SENTINEL);
     }
 
     public static Condition ofCas(long casOrLockToken) {

@@ -73,9 +73,7 @@ final class ConflictPurge implements BatchTask.Job {
         boolean isLocalWrite =
                 conflict.loserVersion().site() == state.getContext().getSite();
         state.addValue(HeaderField.LOCAL_CONFLICT_COUNT, isLocalWrite ? -1 : 0);
-        state.raiseValue(
-                isLocalWrite ? HeaderField.LOCAL_VERDICT_FLOOR : HeaderField.INBOUND_VERDICT_FLOOR,
-                conflict.loserVersion().timestamp());
+        VerdictFloors.raiseFloor(state, conflict.key(), conflict.loserVersion());
         return true;
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.store.conflict;
 
+import io.twinsite.model.HybridClock;
 import io.twinsite.store.api.ConflictFilter;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.proposal.BatchTask;
@@ -15,11 +16,13 @@ public final class ConflictPurger {
     private final LeaderState state;
     private final Replies replies;
     private final List<Consumer<Response>> waitingCallbacks = new ArrayList<>();
+    private final VerdictFloors verdictFloors;
     private boolean isRetentionPurgeRunning;
 
     public ConflictPurger(LeaderState state, Replies replies) {
         this.state = state;
         this.replies = replies;
+        this.verdictFloors = new VerdictFloors(state);
     }
 
     public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
@@ -36,12 +39,15 @@ public final class ConflictPurger {
     }
 
     public void purgeExpiredConflicts() {
+        verdictFloors.mergeExpiredFloors();
         var retention = state.getContext().getSettings().conflictRetention();
         if (retention == null || isRetentionPurgeRunning || state.getValue(HeaderField.CONFLICT_COUNT) == 0) {
             return;
         }
         isRetentionPurgeRunning = true;
-        long untilMillis = state.getContext().getWallMillis() - retention.toMillis();
+        long nowMillis =
+                HybridClock.toEpochMillis(state.getContext().getSiteTime().getPurgeNanos());
+        long untilMillis = Math.max(0, nowMillis - retention.toMillis());
         startPurge(new ConflictFilter(null, null, null, 0, untilMillis), unused -> isRetentionPurgeRunning = false);
     }
 

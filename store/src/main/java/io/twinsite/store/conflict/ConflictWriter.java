@@ -23,7 +23,7 @@ public final class ConflictWriter {
         this.state = state;
     }
 
-    /** Records a write that this site rejects now. Null {@code loserContent} means a delete. */
+    /** Records a local write that loses to a lock holder's. Null {@code loserContent} means a delete. */
     public void recordLoss(
             Key key,
             Version loserVersion,
@@ -40,6 +40,7 @@ public final class ConflictWriter {
                 loserContent == null,
                 ConflictRecord.BodyState.PRESENT,
                 loserContent == null ? Content.EMPTY : loserContent,
+                ConflictRecord.Reason.LOCK_HOLDER,
                 winnerVersion,
                 winnerVector));
     }

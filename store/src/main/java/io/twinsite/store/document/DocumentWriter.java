@@ -1,6 +1,7 @@
 package io.twinsite.store.document;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -38,7 +39,8 @@ public final class DocumentWriter {
     }
 
     long getNextCas(DocumentMetadata current, long timestamp) {
-        return Math.max(timestamp, Math.max(current.cas(), state.getValue(HeaderField.PURGE_FLOOR)) + 1);
+        long floor = Math.max(state.getValue(HeaderField.CAS_FLOOR), state.getValue(HeaderField.PURGE_FLOOR));
+        return Math.max(timestamp, Math.max(current.cas(), floor) + 1);
     }
 
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
@@ -79,10 +81,15 @@ public final class DocumentWriter {
         state.addEffect(new Effect.PutMetadata(key, metadata, false));
     }
 
-    /** Removes a tombstone. The purge floor keeps the version and CAS of a re-created document above it (rule 7). */
+    /**
+     * Removes a tombstone. Two floors keep the version and the CAS of a re-created document above it (rule 7). They are
+     * separate so that a CAS from the future dates no write.
+     */
     public void removeTombstone(Key key, DocumentMetadata current) {
         var tombstone = removeDocument(key, current);
-        state.raiseValue(HeaderField.PURGE_FLOOR, Math.max(tombstone.version().timestamp(), tombstone.cas()));
+        boolean hasCasFloor = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+        state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.version().timestamp());
+        state.raiseValue(hasCasFloor ? HeaderField.CAS_FLOOR : HeaderField.PURGE_FLOOR, tombstone.cas());
         state.getContext().countEvent(StoreCounter.TOMBSTONES_PURGED);
     }
 

@@ -91,7 +91,8 @@ public final class LocalWriter {
         return Failures.ofLostToHolder(key, version);
     }
 
-    private static @Nullable Failure checkCondition(Key key, Condition condition, DocumentMetadata current) {
+    /** Returns null if {@code condition} is true of {@code current}. */
+    public static @Nullable Failure checkCondition(Key key, Condition condition, DocumentMetadata current) {
         return switch (condition.kind()) {
             case NONE -> null;
             case ABSENT -> current.deleted() ? null : Failures.ofExists(key);

@@ -2,9 +2,18 @@ package io.twinsite.store.lock;
 
 import io.twinsite.model.Mutation;
 import io.twinsite.store.api.Request;
+import io.twinsite.store.api.Update;
 
 /** One entry of a document's durable queue. */
 sealed interface DeferredWrite {
+    /** Returns whether the document may be absent once this entry has landed. */
+    default boolean isDelete() {
+        return switch (this) {
+            case Local local -> local.write().update() instanceof Update.Delete;
+            case Replicated replicated -> replicated.mutation().kind().isTombstone();
+        };
+    }
+
     /** A client's write, which keeps the hybrid timestamp of its arrival. */
     record Local(Request.Write write, long arrivalTimestamp) implements DeferredWrite {}
 

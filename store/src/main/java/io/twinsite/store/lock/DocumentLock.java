@@ -1,7 +1,9 @@
 package io.twinsite.store.lock;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -30,6 +32,7 @@ final class DocumentLock {
     private final LockRecord lockRecord;
     private final Runnable onRemoved;
     private final WriteQueue queue;
+    private final HeldMismatches heldMismatches;
     private final BatchTask drainTask;
     private TimerQueue.@Nullable Timer expiryTimer;
     private @Nullable QueuedLock queuedLock;
@@ -49,6 +52,7 @@ final class DocumentLock {
         this.lockRecord = lockRecord;
         this.onRemoved = onRemoved;
         this.queue = new WriteQueue(state, key, lockRecord);
+        this.heldMismatches = new HeldMismatches(state, services.replies());
         this.drainTask = new BatchTask(state, this::drainBatch);
     }
 
@@ -64,8 +68,13 @@ final class DocumentLock {
         return queuedLock != null;
     }
 
-    long getLocalWriteCount() {
-        return lockRecord.localWriteCount;
+    boolean mayHaveQueuedDelete() {
+        return queue.mayHoldDelete();
+    }
+
+    /** Answers once the present lock has ended and its queue has drained, or after a timeout. */
+    void holdMismatch(Consumer<Response> callback, Response.Failure mismatch) {
+        heldMismatches.holdReply(callback, mismatch);
     }
 
     /** Returns a test of whether the entries that are queued now have landed. */
@@ -112,7 +121,7 @@ final class DocumentLock {
         var before = services.documents().getMetadata(key);
         long timestampFloor = services.documents().getTimestampFloor(before);
         long timestamp =
-                Math.max(services.partitionClock().issueTimestamp(), timestampFloor + lockRecord.getQueueLength() + 1);
+                Math.max(services.partitionClock().issueTimestamp(), timestampFloor + 1) + lockRecord.getQueueLength();
         var response = services.localWriter().applyWrite(new Request.Write(key, update, Condition.NONE), timestamp);
         if (response instanceof Response.Written written) {
             // An import leaves the version unchanged, and beats no write.
@@ -129,16 +138,32 @@ final class DocumentLock {
         return response;
     }
 
-    void deferWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
-        queue.addWrite(write, callback);
-        saveRecord();
-        startDrainIfUnlocked();
+    /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
+    Response.@Nullable Failure deferWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
+        var refusal = queue.addWrite(write, callback);
+        if (refusal == null) {
+            saveRecord();
+            startDrainIfUnlocked();
+        }
+        return refusal;
+    }
+
+    /** Limits the arrival times of the queued local writes to {@code timestamp}. */
+    void capArrivalTimes(long timestamp) {
+        if (lockRecord.localWriteCount > 0) {
+            var oldCap = lockRecord.arrivalCap;
+            lockRecord.arrivalCap = new ArrivalCap(
+                    lockRecord.tailPosition,
+                    oldCap == null ? timestamp : oldCap.limitTimestamp(lockRecord.headPosition, timestamp));
+            saveRecord();
+        }
     }
 
     /** Answers the waiting clients at the end of the leadership. */
     void close() {
         state.getContext().getTimers().cancelTimer(expiryTimer);
         queue.close();
+        heldMismatches.close();
         if (queuedLock != null) {
             queuedLock.callback().accept(Replies.NOT_LEADER);
         }
@@ -184,12 +209,17 @@ final class DocumentLock {
 
     private Response landLocalWrite(DeferredWrite.Local local, long position) {
         var holderWrite = lockRecord.holderWrite;
+        var cap = lockRecord.arrivalCap;
+        long arrivalTimestamp =
+                cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
         if (holderWrite == null
                 || position >= holderWrite.endPosition()
                 || !services.localWriter().isBlindWrite(local.write())) {
-            return services.localWriter().applyWrite(local.write(), local.arrivalTimestamp());
+            return services.localWriter().applyWrite(local.write(), arrivalTimestamp);
         }
-        long timestamp = holderWrite.getLoserTimestamp(position, local.arrivalTimestamp());
+        long timestamp = cap == null
+                ? holderWrite.getLoserTimestamp(position, arrivalTimestamp)
+                : holderWrite.getCappedLoserTimestamp(position);
         return services.localWriter().recordLoss(local.write(), timestamp, holderWrite.version(), holderWrite.vector());
     }
 
@@ -197,6 +227,7 @@ final class DocumentLock {
         var request = queuedLock;
         if (request != null && request.position() == lockRecord.headPosition) {
             queuedLock = null;
+            heldMismatches.sendReplies();
             services.replies().sendResult(request.callback(), grantLock(request.durationMillis()));
         }
     }
@@ -206,7 +237,7 @@ final class DocumentLock {
         if (metadata.deleted()) {
             return Failures.ofNotFound(key);
         }
-        lockRecord.token = state.getContext().getRandom().nextLong(Long.MIN_VALUE, Condition.LOCK_SENTINEL);
+        lockRecord.token = createToken();
         lockRecord.expiryNanos = clock.logReading() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
         startExpiryTimer();
         state.addValue(HeaderField.LOCK_COUNT, 1);
@@ -215,12 +246,24 @@ final class DocumentLock {
         return new Response.LockGranted(lockRecord.token, new Document(key, metadata, content));
     }
 
+    // A leader that reads only version 1 would take a positive token for a CAS.
+    private long createToken() {
+        var random = state.getContext().getRandom();
+        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
+                ? random.nextLong(Limits.MIN_LOCK_TOKEN, Long.MAX_VALUE)
+                : random.nextLong(Long.MIN_VALUE, Condition.LOCK_SENTINEL);
+    }
+
     private void saveRecord() {
         if (isLocked() || lockRecord.getQueueLength() > 0) {
-            state.putRecord(Table.LOCKS, key.getBytes(), lockRecord.encode());
+            state.putRecord(
+                    Table.LOCKS,
+                    key.getBytes(),
+                    lockRecord.encode(state.getContext().getClusterVersion()));
         } else {
             state.deleteRecord(Table.LOCKS, key.getBytes());
             onRemoved.run();
+            heldMismatches.sendReplies();
         }
     }
 }

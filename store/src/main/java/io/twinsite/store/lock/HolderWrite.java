@@ -12,6 +12,9 @@ import io.twinsite.model.VersionVector;
  *     overtaken entry, so that every loser has a unique version below the holder's
  */
 record HolderWrite(long startPosition, long endPosition, long timestampFloor, Version version, VersionVector vector) {
+    /** Overtook no entry. */
+    static final HolderWrite NONE = new HolderWrite(0, 0, 0, Version.NONE, VersionVector.EMPTY);
+
     static HolderWrite readFrom(ByteReader reader) {
         return new HolderWrite(
                 reader.readVarLong(),
@@ -31,5 +34,10 @@ record HolderWrite(long startPosition, long endPosition, long timestampFloor, Ve
 
     long getLoserTimestamp(long position, long arrivalTimestamp) {
         return Math.max(arrivalTimestamp, timestampFloor + 1 + position - startPosition);
+    }
+
+    /** Capped arrival times are not unique. This timestamp is, and exceeds those of the losers before the cap. */
+    long getCappedLoserTimestamp(long position) {
+        return version.timestamp() - (endPosition - position);
     }
 }

@@ -2,9 +2,11 @@ package io.twinsite.store.lock;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.document.Failures;
+import io.twinsite.store.document.LocalWriter;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.shard.StoreCounter;
@@ -30,6 +32,8 @@ public final class LockManager {
         this.services = services;
         this.state = services.state();
         this.replies = services.replies();
+        services.partitionClock()
+                .setReturnListener(timestamp -> locks.values().forEach(lock -> lock.capArrivalTimes(timestamp)));
         if (state.getValue(HeaderField.LOCK_COUNT) > 0 || state.getValue(HeaderField.DEFERRED_COUNT) > 0) {
             loadLocks();
         }
@@ -79,7 +83,7 @@ public final class LockManager {
                     services.localWriter()
                             .applyWrite(write, services.partitionClock().issueTimestamp()));
         } else {
-            deferLocalWrite(lock, write, callback);
+            submitBlockedWrite(lock, write, callback);
         }
     }
 
@@ -134,14 +138,35 @@ public final class LockManager {
         return lock != null && lock.isHeldBy(token);
     }
 
+    // A queued write whose condition is already false would time out as ambiguous, and could succeed much later.
+    private void submitBlockedWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {
+        var failure = LocalWriter.checkCondition(
+                write.key(), write.condition(), services.documents().getMetadata(write.key()));
+        if (failure == null || (failure.code() == ErrorCode.EXISTS && lock.mayHaveQueuedDelete())) {
+            deferLocalWrite(lock, write, callback);
+        } else if (failure.code() == ErrorCode.CAS_MISMATCH) {
+            holdMismatch(lock, failure, callback);
+        } else {
+            replies.sendResult(callback, failure);
+        }
+    }
+
+    private void holdMismatch(DocumentLock lock, Response.Failure mismatch, Consumer<Response> callback) {
+        var refusal = state.getContext().getAdmission().checkDeferredReply();
+        if (refusal == null) {
+            lock.holdMismatch(callback, mismatch);
+        } else {
+            callback.accept(refusal);
+        }
+    }
+
     private void deferLocalWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {
-        var refusal = state.getContext().getAdmission().checkDeferral(lock.getLocalWriteCount());
+        var deferred = new DeferredWrite.Local(write, services.partitionClock().issueTimestamp());
+        var refusal = lock.deferWrite(deferred, write.replyWhenQueued() ? null : callback);
         if (refusal != null) {
             callback.accept(refusal);
             return;
         }
-        var deferred = new DeferredWrite.Local(write, services.partitionClock().issueTimestamp());
-        lock.deferWrite(deferred, write.replyWhenQueued() ? null : callback);
         state.getContext().countEvent(StoreCounter.DEFERRED_LOCAL_WRITES);
         if (write.replyWhenQueued()) {
             replies.sendAfterCommit(callback, new Response.Queued());

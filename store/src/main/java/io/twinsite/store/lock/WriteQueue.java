@@ -5,6 +5,8 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
+import io.twinsite.store.shard.AdmissionControl;
+import io.twinsite.store.shard.DrainBudget;
 import io.twinsite.store.state.HeaderField;
 import io.twinsite.store.state.Table;
 import java.util.ArrayDeque;
@@ -21,6 +23,7 @@ final class WriteQueue {
     private static final int MAX_READ_AHEAD_BYTES = 32 << 10;
 
     private final LeaderState state;
+    private final AdmissionControl admission;
     private final Key key;
     private final LockRecord lockRecord;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
@@ -39,18 +42,35 @@ final class WriteQueue {
         this.state = state;
         this.key = key;
         this.lockRecord = lockRecord;
+        this.admission = state.getContext().getAdmission();
+        admission.getDrainBudget().addDrainNanos(estimateDrainNanos());
     }
 
-    void addWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
-        long position = lockRecord.tailPosition++;
+    boolean mayHoldDelete() {
+        return lockRecord.deleteEndPosition > lockRecord.headPosition;
+    }
+
+    /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
+    Response.@Nullable Failure addWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
         byte[] value = DeferredWriteCodec.encodeValue(write);
+        if (write instanceof DeferredWrite.Local) {
+            var refusal = admission.checkDeferral(lockRecord.localWriteCount, estimateDrainNanos(), value.length);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        long position = lockRecord.tailPosition++;
+        if (write.isDelete()) {
+            lockRecord.deleteEndPosition = lockRecord.tailPosition;
+        }
         state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
         state.getContext().getBackgroundQueue().extendBudget(value.length);
-        updateCounts(write, 1);
+        updateCounts(write, 1, value.length);
         if (callback != null) {
             waiters.add(new Waiter(position, callback));
-            state.getContext().getAdmission().addDeferredReplies(1);
+            admission.addDeferredReplies(1);
         }
+        return null;
     }
 
     Head removeHead() {
@@ -66,7 +86,7 @@ final class WriteQueue {
         state.deleteRecord(Table.QUEUES, recordKey);
         state.getContext().getBackgroundQueue().consumeBudget(value.length);
         var write = DeferredWriteCodec.decodeValue(key, value);
-        updateCounts(write, -1);
+        updateCounts(write, -1, -value.length);
         boolean hasWaiter = !waiters.isEmpty() && waiters.getFirst().position() == position;
         return new Head(position, write, hasWaiter ? removeWaiter() : null);
     }
@@ -78,6 +98,7 @@ final class WriteQueue {
 
     /** Answers the waiting clients at the end of the leadership. Their writes land under the next leader. */
     void close() {
+        admission.getDrainBudget().addDrainNanos(-estimateDrainNanos());
         while (!waiters.isEmpty()) {
             removeWaiter().accept(Replies.AMBIGUOUS);
         }
@@ -103,11 +124,18 @@ final class WriteQueue {
     }
 
     private Consumer<Response> removeWaiter() {
-        state.getContext().getAdmission().addDeferredReplies(-1);
+        admission.addDeferredReplies(-1);
         return waiters.remove().callback();
     }
 
-    private void updateCounts(DeferredWrite write, int delta) {
+    private long estimateDrainNanos() {
+        return DrainBudget.estimateDrainNanos(lockRecord.getQueueLength(), lockRecord.queuedBytes);
+    }
+
+    private void updateCounts(DeferredWrite write, int delta, int deltaBytes) {
+        long countedBytes = Math.max(deltaBytes, -lockRecord.queuedBytes);
+        lockRecord.queuedBytes += countedBytes;
+        admission.getDrainBudget().addDrainNanos(DrainBudget.estimateDrainNanos(delta, countedBytes));
         state.addValue(HeaderField.DEFERRED_COUNT, delta);
         if (write instanceof DeferredWrite.Local) {
             lockRecord.localWriteCount += delta;

@@ -258,7 +258,8 @@ public final class LeaderState {
         }
         openEntry = null;
         var writer = context.getScratchWriter(entry.sizeBytes);
-        EntryCodec.writeEntry(proposedHeader, header, entry.effects, writer);
+        EntryCodec.writeEntry(
+                context.getClusterVersion().getActiveVersion(), proposedHeader, header, entry.effects, writer);
         proposedHeader.copyFrom(header);
         proposedEntries.add(entry);
         entry.encodedBytes = writer.getSize();

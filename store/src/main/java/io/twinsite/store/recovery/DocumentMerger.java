@@ -6,6 +6,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.store.api.RecoveryState;
+import io.twinsite.store.conflict.VerdictFloors;
 import io.twinsite.store.document.DocumentWriter;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.state.HeaderField;
@@ -16,6 +17,7 @@ public final class DocumentMerger {
     private final MergeState merge;
     private final DocumentWriter documents;
     private final VersionWriter versionWriter;
+    private final DisplacedVersions displacedVersions;
 
     /** Stores the version and content of an inbound entry. */
     @FunctionalInterface
@@ -28,6 +30,7 @@ public final class DocumentMerger {
         this.merge = merge;
         this.documents = documents;
         this.versionWriter = versionWriter;
+        this.displacedVersions = new DisplacedVersions(state, merge);
     }
 
     /** Keeps the higher version and the entry-wise maximum of the vectors. */
@@ -38,6 +41,10 @@ public final class DocumentMerger {
         }
         raiseVerdictFloor(entry);
         if (wasPurged(entry, current)) {
+            if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
+                // The entry predates an earlier recovery of this side, which may have lost it instead of deleting it.
+                displacedVersions.sendBack(entry);
+            }
             state.appendMutation(Mutation.Kind.PURGE, entry.key(), entry.version(), entry.vector(), Content.EMPTY);
             return;
         }
@@ -45,6 +52,9 @@ public final class DocumentMerger {
                 Math.max(current.vector().east(), entry.vector().east()),
                 Math.max(current.vector().west(), entry.vector().west()));
         if (entry.version().isNewerThan(current.version()) || isReissuedVersion(entry, current)) {
+            if (merge.isPeerStreamReplaced() && entry.version().isNewerThan(current.version())) {
+                displacedVersions.sendIfUnseen(entry, current);
+            }
             versionWriter.storeVersion(entry, current, vector);
         } else if (!vector.equals(current.vector())) {
             documents.writeVector(entry.key(), current, vector);
@@ -64,6 +74,15 @@ public final class DocumentMerger {
         }
     }
 
+    /**
+     * Returns whether {@code write} may be the replay of a write whose document was since deleted and purged. Replays land
+     * before this side's scan begins, and so before the peer's scan, whose entry for the key then removes it there.
+     */
+    public boolean mayRevivePurgedDocument(Mutation write, DocumentMetadata current) {
+        return wasPurged(write, current)
+                && (merge.getSendStep() == MergeStep.WAITING || merge.getSendStep() == MergeStep.DRAINING);
+    }
+
     /** Returns whether {@code entry} holds exactly the document's present version and content. */
     public boolean isIdentical(Mutation entry, DocumentMetadata current) {
         return entry.version().equals(current.version())
@@ -74,15 +93,15 @@ public final class DocumentMerger {
     // The lost history may have held the conflict record of any write that the vector covers, even one from the future.
     private void raiseVerdictFloor(Mutation entry) {
         if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
-            state.raiseValue(
-                    HeaderField.INBOUND_VERDICT_FLOOR,
-                    entry.vector().getEntry(state.getContext().getSite().getPeer()));
+            var peer = state.getContext().getSite().getPeer();
+            VerdictFloors.raiseFloor(
+                    state, entry.key(), new Version(entry.vector().getEntry(peer), peer));
         }
     }
 
     // A side that did not go backward has seen every version that the other holds, so only a purge explains an absence.
     private boolean wasPurged(Mutation entry, DocumentMetadata current) {
-        return merge.hasRecoveryState(RecoveryState.ASSISTING)
+        return merge.isIntactSide()
                 && current.version().equals(Version.NONE)
                 && entry.version().timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
     }

@@ -55,7 +55,8 @@ public final class MergeCoordinator {
 
     /** Takes a stream ID above {@code knownStreamId} and starts a merge. A partition that lost everything is rebuilt. */
     public void startRecovery(long knownStreamId) {
-        boolean isEmpty = state.getValue(HeaderField.CHANGE_SEQUENCE) == 0 && !merge.isMerging();
+        boolean isEmpty = FirstHandshake.isAwaited(state)
+                || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0 && !merge.isMerging());
         requestMerge(
                 knownStreamId, isEmpty || merge.isRebuilding() ? RecoveryState.REBUILDING : RecoveryState.RECOVERING);
     }
@@ -66,6 +67,13 @@ public final class MergeCoordinator {
             requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.REBUILDING);
         }
         return merge.isRebuilding();
+    }
+
+    /** Turns the rebuild of a partition that started empty into a merge, during which it can serve. */
+    public void abandonFirstCopy() {
+        if (FirstHandshake.isAwaitingCopy(state::getValue)) {
+            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.RECOVERING);
+        }
     }
 
     /** Restarts the merge, or joins one, because the other side has a new stream ID. */

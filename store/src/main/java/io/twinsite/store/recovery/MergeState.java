@@ -6,6 +6,11 @@ import io.twinsite.store.state.HeaderField;
 
 /** Reads and changes the replicated progress of a partition's full-state merge. */
 public final class MergeState {
+    /** The values of {@link HeaderField#PEER_STREAM_REPLACED} besides 0. */
+    private static final long PEER_REPLACED = 1;
+
+    private static final long ONLY_PEER_REPLACED = 2;
+
     private final LeaderState state;
 
     public MergeState(LeaderState state) {
@@ -24,6 +29,30 @@ public final class MergeState {
     /** Returns whether inbound entries replace local documents without a comparison. */
     public boolean isCopying() {
         return isRebuilding() && getReceiveStep() != MergeStep.WAITING;
+    }
+
+    /** Returns whether this side went backward and has not applied all the other site's documents yet. */
+    boolean isIncomplete() {
+        return isMerging() && !isIntactSide() && getReceiveStep() != MergeStep.DONE;
+    }
+
+    /** Returns whether the other site went backward and has not confirmed this side's documents yet. */
+    boolean isPeerIncomplete() {
+        return isPeerStreamReplaced() && getSendStep() != MergeStep.DONE;
+    }
+
+    /** Returns whether this side has not gone backward since its last complete merge. */
+    boolean isIntactSide() {
+        return hasRecoveryState(RecoveryState.ASSISTING)
+                || state.getValue(HeaderField.PEER_STREAM_REPLACED) == ONLY_PEER_REPLACED;
+    }
+
+    boolean isPeerStreamReplaced() {
+        return state.getValue(HeaderField.PEER_STREAM_REPLACED) != 0;
+    }
+
+    void markPeerStreamReplaced(boolean isIntactSide) {
+        state.setValue(HeaderField.PEER_STREAM_REPLACED, isIntactSide ? ONLY_PEER_REPLACED : PEER_REPLACED);
     }
 
     boolean hasRecoveryState(RecoveryState recoveryState) {

@@ -38,11 +38,15 @@ public final class StreamIdentity {
     }
 
     public StreamOffer getOffer() {
+        boolean needsReverseSequence =
+                getStreamId() == StreamOffer.INITIAL_STREAM_ID && FirstHandshake.isAwaited(state);
         return new StreamOffer(
                 getStreamId(),
                 state.getValue(HeaderField.VERIFIED_STREAM_ID),
                 branchId,
-                state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
+                needsReverseSequence
+                        ? StreamOffer.REVERSE_SEQUENCE_REQUEST
+                        : state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
                 state.getValue(HeaderField.TRIMMED_SEQUENCE));
     }
 
@@ -73,6 +77,16 @@ public final class StreamIdentity {
         if (state.getValue(HeaderField.BRANCH_ID) != branchId) {
             state.setValue(HeaderField.BRANCH_ID, branchId);
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
+        }
+    }
+
+    /**
+     * Logs a first branch that has sent nothing, in place of the {@link FirstHandshake}. A target that has received
+     * anything is on another branch, so the loss is still detected when the link returns.
+     */
+    public void logEmptyBranch() {
+        if (state.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
+            state.setValue(HeaderField.BRANCH_ID, branchId ^ 1);
         }
     }
 

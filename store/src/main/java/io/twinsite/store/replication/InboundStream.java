@@ -13,6 +13,7 @@ import io.twinsite.store.dictionary.PartitionDictionaries;
 import io.twinsite.store.document.DocumentWriter;
 import io.twinsite.store.lock.LockManager;
 import io.twinsite.store.proposal.LeaderState;
+import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.state.HeaderField;
@@ -31,6 +32,7 @@ public final class InboundStream {
     private final LockManager locks;
     private final MergeCoordinator mergeCoordinator;
     private final PartitionDictionaries dictionaries;
+    private final FirstHandshake firstHandshake;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
 
     /**
@@ -49,13 +51,15 @@ public final class InboundStream {
             MutationResolver resolver,
             LockManager locks,
             MergeCoordinator mergeCoordinator,
-            PartitionDictionaries dictionaries) {
+            PartitionDictionaries dictionaries,
+            FirstHandshake firstHandshake) {
         this.state = state;
         this.documents = documents;
         this.resolver = resolver;
         this.locks = locks;
         this.mergeCoordinator = mergeCoordinator;
         this.dictionaries = dictionaries;
+        this.firstHandshake = firstHandshake;
     }
 
     /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
@@ -67,7 +71,10 @@ public final class InboundStream {
                         state.getValue(HeaderField.INBOUND_STREAM_ID),
                         state.getValue(HeaderField.INBOUND_BRANCH_ID),
                         getAcceptedSequence(),
-                        dictionaries.listIds());
+                        dictionaries.listIds(),
+                        offer.requestsReverseSequence()
+                                ? state.getValue(HeaderField.LAST_SEQUENCE)
+                                : StreamPosition.NOT_REPORTED);
                 state.addCommitListener(() -> callback.accept(position));
             }
         });
@@ -161,6 +168,7 @@ public final class InboundStream {
             return;
         }
         sourceBranchId = offer.branchId();
+        firstHandshake.recordAcceptedOffer();
         getMissingBodies().resetScanPosition();
         boolean isReplacement = offer.streamId() > knownStreamId;
         if (isReplacement) {

@@ -1,7 +1,9 @@
 package io.twinsite.store.replication;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
+import io.twinsite.model.ConflictRecord.Reason;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Resolution;
@@ -12,6 +14,7 @@ import io.twinsite.store.conflict.ConflictWriter;
 import io.twinsite.store.document.DocumentWriter;
 import io.twinsite.store.document.PartitionClock;
 import io.twinsite.store.proposal.LeaderState;
+import io.twinsite.store.recovery.DisplacedVersions;
 import io.twinsite.store.recovery.DocumentMerger;
 import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.shard.StoreCounter;
@@ -26,6 +29,7 @@ public final class MutationResolver {
     private final MergeState merge;
     private final MissingBodies missingBodies;
     private final DocumentMerger merger;
+    private final DisplacedVersions displacedVersions;
 
     public MutationResolver(
             LeaderState state,
@@ -40,6 +44,7 @@ public final class MutationResolver {
         this.merge = merge;
         this.missingBodies = new MissingBodies(state, conflicts);
         this.merger = new DocumentMerger(state, merge, documents, this::storeVersion);
+        this.displacedVersions = new DisplacedVersions(state, merge);
     }
 
     /** Decides on {@code mutation} against the newest state, and applies the decision. */
@@ -47,6 +52,8 @@ public final class MutationResolver {
         var current = documents.getMetadata(mutation.key());
         if (mutation.kind().isWrite()) {
             resolveDeferredWrite(mutation, current);
+        } else if (mutation.kind().isDisplaced()) {
+            recordDisplacedVersion(mutation, current);
         } else if (merge.isCopying()) {
             merger.copyDocument(mutation, current);
         } else if (mutation.kind() == Mutation.Kind.PURGE) {
@@ -60,10 +67,22 @@ public final class MutationResolver {
         return missingBodies;
     }
 
+    void registerArrival(Mutation mutation) {
+        displacedVersions.registerArrival(mutation);
+    }
+
     void applyResolution(Mutation write, DocumentMetadata current, Resolution resolution) {
         if (merge.isCopying()) {
             merger.copyDocument(write, current);
             return;
+        }
+        boolean isWinner = resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON;
+        if (isWinner && displacedVersions.isFromIncompletePeer(write)) {
+            if (merger.mayRevivePurgedDocument(write, current)) {
+                recordLoser(write, current, Reason.RECOVERY);
+                return;
+            }
+            displacedVersions.sendIfUnseen(write, current);
         }
         switch (resolution) {
             case DUPLICATE -> applyDuplicate(write, current);
@@ -74,7 +93,7 @@ public final class MutationResolver {
             }
             case LOST -> {
                 documents.writeVector(write.key(), current, current.vector().withVersion(write.version()));
-                recordLoser(write, current);
+                recordLoser(write, current, Reason.OTHER_SITE);
             }
         }
     }
@@ -121,9 +140,22 @@ public final class MutationResolver {
     private void applyDuplicate(Mutation write, DocumentMetadata current) {
         boolean isNew = hasSourceGoneBackward() && !merger.isIdentical(write, current);
         if (isNew) {
-            recordLoser(write, current);
+            boolean canEncodeReason = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+            recordLoser(write, current, canEncodeReason ? Reason.RECOVERY : Reason.OTHER_SITE);
         } else {
             state.getContext().countEvent(StoreCounter.DUPLICATES);
+        }
+    }
+
+    // A write of this site has seen the earlier ones that its history retains.
+    private void recordDisplacedVersion(Mutation entry, DocumentMetadata current) {
+        var version = entry.version();
+        boolean hasSuccessor = current.version().isNewerThan(version);
+        boolean wasSeen = hasSuccessor
+                && version.site() == state.getContext().getSite()
+                && version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
+        if (!wasSeen) {
+            recordLoser(entry, hasSuccessor ? current : DocumentMetadata.ABSENT, Reason.RECOVERY);
         }
     }
 
@@ -131,8 +163,9 @@ public final class MutationResolver {
         return state.getValue(HeaderField.INBOUND_STREAM_ID) != StreamOffer.INITIAL_STREAM_ID;
     }
 
-    private void recordLoser(Mutation write, DocumentMetadata winner) {
-        if (hasSourceGoneBackward() && conflicts.hasRecord(write.key(), write.version())) {
+    private void recordLoser(Mutation write, DocumentMetadata winner, Reason reason) {
+        if ((reason == Reason.RECOVERY || hasSourceGoneBackward())
+                && conflicts.hasRecord(write.key(), write.version())) {
             return;
         }
         BodyState bodyState = switch (write.kind()) {
@@ -152,6 +185,7 @@ public final class MutationResolver {
                 write.kind().isTombstone(),
                 bodyState,
                 write.content(),
+                reason,
                 winner.version(),
                 winner.vector()));
     }

@@ -7,6 +7,7 @@ import io.twinsite.storage.MutationLog;
 import io.twinsite.store.dictionary.PartitionDictionaries;
 import io.twinsite.store.proposal.CommitListener;
 import io.twinsite.store.proposal.LeaderState;
+import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
 import io.twinsite.store.recovery.StreamIdentity;
 import io.twinsite.store.state.HeaderField;
@@ -24,6 +25,7 @@ public final class OutboundStream {
     private final StreamIdentity identity;
     private final MergeCoordinator mergeCoordinator;
     private final PartitionDictionaries dictionaries;
+    private final FirstHandshake firstHandshake;
     private StreamControls controls;
     private boolean isTrimTimerRunning;
 
@@ -31,12 +33,14 @@ public final class OutboundStream {
             LeaderState state,
             StreamIdentity identity,
             MergeCoordinator mergeCoordinator,
-            PartitionDictionaries dictionaries) {
+            PartitionDictionaries dictionaries,
+            FirstHandshake firstHandshake) {
         this.state = state;
         this.mutationLog = state.getCommitted().getStorage().getMutationLog();
         this.identity = identity;
         this.mergeCoordinator = mergeCoordinator;
         this.dictionaries = dictionaries;
+        this.firstHandshake = firstHandshake;
         this.controls = new StreamControls(
                 state.getValue(HeaderField.STREAM_PAUSED) != 0, state.getValue(HeaderField.BANDWIDTH_LIMIT));
     }
@@ -50,6 +54,17 @@ public final class OutboundStream {
         if (identity.hasGoneBackward(position)) {
             mergeCoordinator.startRecovery(position.streamId());
         }
+        firstHandshake.scheduleCompletion(position, () -> completeHandshake(position, callback));
+    }
+
+    /** Makes a partition that started empty serve what it has, without waiting for the other site. */
+    public void serveEmpty(CommitListener listener) {
+        identity.logEmptyBranch();
+        mergeCoordinator.abandonFirstCopy();
+        state.addCommitListener(listener);
+    }
+
+    private void completeHandshake(StreamPosition position, Consumer<Boolean> callback) {
         boolean canResume = position.streamId() == state.getValue(HeaderField.OUTBOUND_STREAM_ID)
                 && position.checkpoint() >= state.getValue(HeaderField.TRIMMED_SEQUENCE);
         if (canResume) {

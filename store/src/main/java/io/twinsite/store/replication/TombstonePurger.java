@@ -14,7 +14,6 @@ import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.shard.BackgroundQueue;
 import io.twinsite.store.state.Table;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Purges the tombstones that this site received, once they are older than the retention (rule 7).
@@ -58,11 +57,7 @@ public final class TombstonePurger {
         if (merge.isMerging()) {
             return false;
         }
-        var context = state.getContext();
-        long cutoffNanos = Math.max(
-                0,
-                context.getWallNanos()
-                        - TimeUnit.NANOSECONDS.convert(context.getSettings().tombstoneRetention()));
+        long cutoffNanos = state.getContext().getTombstoneCutoffNanos();
         byte[] cutoffKey = ByteBuffer.allocate(Long.BYTES).putLong(cutoffNanos).array();
         var rows = state.getCommitted()
                 .getTable(Table.RECEIVED_TOMBSTONES)

@@ -6,7 +6,7 @@ import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Response.Failure;
 import org.jspecify.annotations.Nullable;
 
-/** Tracks a shard's memory and disk use, and refuses local requests beyond their limits. A check returns null to admit. */
+/** Tracks a shard's memory use, and refuses local requests beyond their limits. A check returns null to admit. */
 public final class AdmissionControl {
     /** Bounds the time for which pipelined reads of large documents occupy the shard. */
     private static final long MAX_READ_BYTES_PER_TICK = 32 << 20;
@@ -17,16 +17,20 @@ public final class AdmissionControl {
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final StoreCounters counters;
+    private final DrainBudget drainBudget = new DrainBudget();
     private long pendingBytes;
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
-    private long freeDiskBytes = Long.MAX_VALUE;
 
     AdmissionControl(StoreSettings settings, ShardStorage storage, StoreCounters counters) {
         this.settings = settings;
         this.storage = storage;
         this.counters = counters;
+    }
+
+    public DrainBudget getDrainBudget() {
+        return drainBudget;
     }
 
     public long getPendingBytes() {
@@ -49,10 +53,6 @@ public final class AdmissionControl {
 
     public void addDeferredReplies(int deltaCount) {
         deferredReplyCount += deltaCount;
-    }
-
-    void setFreeDiskBytes(long freeDiskBytes) {
-        this.freeDiskBytes = freeDiskBytes;
     }
 
     public boolean isRequestLimitReached() {
@@ -90,24 +90,23 @@ public final class AdmissionControl {
     }
 
     public @Nullable Failure checkWrite() {
-        if (freeDiskBytes < settings.minFreeDiskBytes()) {
-            counters.incrementCount(StoreCounter.DISK_FULL_REFUSALS);
-            return new Failure(
-                    ErrorCode.DISK_FULL,
-                    "the disk is full: free_disk_bytes=%d, minimum=%d"
-                            .formatted(freeDiskBytes, settings.minFreeDiskBytes()));
-        }
         return storage.isUnderPressure()
                 ? refuseOverload("writes arrive faster than the storage engine flushes them")
                 : checkRead();
     }
 
-    /** Checks a local write that would join a queue that holds {@code queuedWriteCount} others. */
-    public @Nullable Failure checkDeferral(long queuedWriteCount) {
+    /** Checks a local write for a queue that holds {@code queuedWriteCount} others and drains in {@code queueNanos}. */
+    public @Nullable Failure checkDeferral(long queuedWriteCount, long queueNanos, int sizeBytes) {
         if (queuedWriteCount >= Limits.MAX_DEFERRED_LOCAL_WRITES) {
             return refuseOverload("the document's queue is full: deferred_local_writes=%d, limit=%d"
                     .formatted(queuedWriteCount, Limits.MAX_DEFERRED_LOCAL_WRITES));
         }
+        String reason = drainBudget.findRefusalReason(queueNanos, sizeBytes);
+        return reason == null ? checkDeferredReply() : refuseOverload(reason);
+    }
+
+    /** Checks a write whose answer would wait for a lock. */
+    public @Nullable Failure checkDeferredReply() {
         return deferredReplyCount < settings.maxDeferredReplies()
                 ? null
                 : refuseOverload("too many writes wait for locks: deferred_replies=%d, limit=%d"

@@ -1,6 +1,7 @@
 package io.twinsite.store.shard;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
@@ -9,6 +10,7 @@ import io.twinsite.store.compression.BodyCompressor;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.feed.ChangeRing;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
@@ -18,11 +20,12 @@ public final class ShardContext {
 
     private final Site site;
     private final NodeClock clock;
-    private final GuardedWallClock wallClock;
+    private SiteTime siteTime;
     private final RandomGenerator random;
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final DictionaryRegistry dictionaries;
+    private final ClusterVersion clusterVersion;
     private final BodyCompressor compressor;
     private final IntConsumer mutationListener;
     private final TimerQueue timers;
@@ -42,14 +45,16 @@ public final class ShardContext {
             StoreSettings settings,
             ShardStorage storage,
             DictionaryRegistry dictionaries,
+            ClusterVersion clusterVersion,
             IntConsumer mutationListener) {
         this.site = site;
         this.clock = clock;
-        this.wallClock = new GuardedWallClock(clock);
+        this.siteTime = clock::getWallNanos;
         this.random = random;
         this.settings = settings;
         this.storage = storage;
         this.dictionaries = dictionaries;
+        this.clusterVersion = clusterVersion;
         this.compressor = dictionaries.createCompressor();
         this.mutationListener = mutationListener;
         this.backgroundQueue = new BackgroundQueue(clock::getMonotonicNanos);
@@ -61,8 +66,6 @@ public final class ShardContext {
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */
     public void tick() {
-        // Reading the clock starts the delay of a forward step even if the shard is idle.
-        wallClock.getWallNanos();
         admission.startTick();
         timers.runDueTimers();
         backlogBudget.checkIfDue(clock.getMonotonicNanos());
@@ -86,10 +89,6 @@ public final class ShardContext {
         return expectedBytes <= MAX_SCRATCH_BYTES ? scratchWriter : new ByteWriter(Math.toIntExact(expectedBytes));
     }
 
-    public void setFreeDiskBytes(long freeDiskBytes) {
-        admission.setFreeDiskBytes(freeDiskBytes);
-    }
-
     public void notifyMutationsCommitted(int partition) {
         mutationListener.accept(partition);
     }
@@ -98,8 +97,24 @@ public final class ShardContext {
         counters.incrementCount(counter);
     }
 
+    /** Replaces the raw wall clock as the source of the running time. Call it before opening a partition. */
+    public void setSiteTime(SiteTime siteTime) {
+        this.siteTime = siteTime;
+    }
+
+    public SiteTime getSiteTime() {
+        return siteTime;
+    }
+
+    /** Returns the timestamp below which tombstones may be purged. */
+    public long getTombstoneCutoffNanos() {
+        long cutoffNanos = siteTime.getPurgeNanos() - TimeUnit.NANOSECONDS.convert(settings.tombstoneRetention());
+        return Math.max(0, Math.min(cutoffNanos, siteTime.getFloorLimitNanos()));
+    }
+
+    /** Returns the running time, which a wrong wall clock does not move. */
     public long getWallNanos() {
-        return wallClock.getWallNanos();
+        return siteTime.getNanos();
     }
 
     public long getWallMillis() {
@@ -128,6 +143,10 @@ public final class ShardContext {
 
     public DictionaryRegistry getDictionaries() {
         return dictionaries;
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
     }
 
     public BodyCompressor getCompressor() {

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkewBound how far ahead of the wall clock a remote timestamp may move the hybrid clock
  * @param maxPendingBytes the memory for uncommitted entries and unanswered requests, beyond which requests are refused
  * @param maxDeferredReplies the number of clients' writes that may wait for a lock
- * @param minFreeDiskBytes the free space below which local writes are refused
  * @param changeFeedBytes the memory for recent changes
  * @param backlogBudgetBytes the size of all replicas' mutation logs above which replaced bodies are discarded
  * @param entryFragmentBytes the size above which an entry is split into several Raft entries
@@ -23,20 +22,11 @@ public record StoreSettings(
         Duration clockSkewBound,
         long maxPendingBytes,
         int maxDeferredReplies,
-        long minFreeDiskBytes,
         int changeFeedBytes,
         long backlogBudgetBytes,
         int entryFragmentBytes) {
     public static final StoreSettings DEFAULTS = new StoreSettings(
-            Duration.ofDays(3),
-            null,
-            Duration.ofSeconds(5),
-            64 << 20,
-            500_000,
-            256 << 20,
-            16 << 20,
-            4L << 30,
-            512 << 10);
+            Duration.ofDays(3), null, Duration.ofSeconds(5), 64 << 20, 500_000, 16 << 20, 4L << 30, 512 << 10);
 
     public StoreSettings withRetentions(Duration newTombstoneRetention, @Nullable Duration newConflictRetention) {
         return createCopy(copy -> {
@@ -73,7 +63,6 @@ public record StoreSettings(
                 copy.clockSkewBound,
                 copy.maxPendingBytes,
                 maxDeferredReplies,
-                minFreeDiskBytes,
                 copy.changeFeedBytes,
                 copy.backlogBudgetBytes,
                 copy.entryFragmentBytes);

@@ -22,6 +22,9 @@ public final class AppliedState {
     private final EntryFragments fragments = new EntryFragments();
     private final ReplicaClock clock;
 
+    /** The current entry's latest write. It is stored late, so that a drain stores only the last of a key's writes. */
+    private @Nullable Document unstoredDocument;
+
     public AppliedState(int partition, ShardContext context) {
         this.partition = partition;
         this.context = context;
@@ -39,6 +42,7 @@ public final class AppliedState {
     /** Reads the header from storage, after a snapshot replaced the partition or it was cleared. */
     public void reloadHeader() {
         fragments.clear();
+        unstoredDocument = null;
         byte[] encodedHeader = storage.getHeader();
         header.copyFrom(new PartitionHeader());
         long removedSequence = 0;
@@ -63,6 +67,7 @@ public final class AppliedState {
                 applyEffect(EntryCodec.readEffect(reader));
             }
         }
+        flushUnstoredDocument();
         if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
             storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
         }
@@ -110,7 +115,8 @@ public final class AppliedState {
     // Release 0.1.0 ignores that suffix and drops it, so a header that has one accounts for every removal.
     private byte[] encodeHeader() {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(new PartitionHeader(), header, List.of(), writer);
+        EntryCodec.writeEntry(
+                context.getClusterVersion().getActiveVersion(), new PartitionHeader(), header, List.of(), writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
         return writer.toByteArray();
     }
@@ -123,6 +129,11 @@ public final class AppliedState {
     }
 
     private void applyEffect(Effect effect) {
+        if (!(effect instanceof Effect.LocalWrite
+                || effect instanceof Effect.ReplicatedWrite
+                || effect instanceof Effect.SetRecord)) {
+            flushUnstoredDocument();
+        }
         switch (effect) {
             case Effect.LocalWrite write -> {
                 putDocument(write.document());
@@ -146,8 +157,19 @@ public final class AppliedState {
     }
 
     private void putDocument(Document document) {
-        storage.getDocuments().putDocument(document);
+        if (unstoredDocument != null && !unstoredDocument.key().equals(document.key())) {
+            flushUnstoredDocument();
+        }
+        unstoredDocument = document;
         changeFeed.recordWrite(document);
+    }
+
+    private void flushUnstoredDocument() {
+        var document = unstoredDocument;
+        if (document != null) {
+            unstoredDocument = null;
+            storage.getDocuments().putDocument(document);
+        }
     }
 
     private void setRecord(Effect.SetRecord set) {

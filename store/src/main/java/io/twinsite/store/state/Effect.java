@@ -32,7 +32,7 @@ public sealed interface Effect {
 
     /** Removes the tombstone that has {@code changeSequence}. */
     record RemoveDocument(Key key, long changeSequence) implements Effect {
-        /** The {@code changeSequence} in an entry of release 0.1.0, which does not log it. */
+        /** The {@code changeSequence} in an entry of format version 1, which does not log it. */
         static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
     }
 

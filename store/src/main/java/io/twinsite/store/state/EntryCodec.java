@@ -2,17 +2,17 @@ package io.twinsite.store.state;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
-import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Encodes a Raft entry: the format version, the header's differences, then effects up to the end. */
+/** Encodes a Raft entry: the cluster version, the header's differences, then effects up to the end. */
 public final class EntryCodec {
-    private static final int FORMAT_VERSION = 1;
+
     private static final int EFFECT_OVERHEAD_BYTES = 128;
 
     private static final int LOCAL_WRITE = 1;
@@ -23,16 +23,24 @@ public final class EntryCodec {
     private static final int PUT_RECORD = 6;
     private static final int DELETE_RECORD = 7;
     private static final int REPLACE_MUTATION = 12;
+    private static final int REMOVE_SEQUENCED_DOCUMENT = 13;
+
+    /** Release 0.1.1 logged a removal's change sequence as a record of this table, directly before the removal. */
+    private static final int REMOVED_SEQUENCE_TABLE_ID = 9;
 
     private EntryCodec() {}
 
     /** Appends the entry that applies {@code effects} and changes {@code baseHeader} into {@code header}. */
     public static void writeEntry(
-            PartitionHeader baseHeader, PartitionHeader header, List<Effect> effects, ByteWriter writer) {
-        writer.writeByte(FORMAT_VERSION);
+            int formatVersion,
+            PartitionHeader baseHeader,
+            PartitionHeader header,
+            List<Effect> effects,
+            ByteWriter writer) {
+        writer.writeByte(formatVersion);
         header.writeDelta(baseHeader, writer);
         for (var effect : effects) {
-            writeEffect(effect, writer);
+            writeEffect(formatVersion, effect, writer);
         }
     }
 
@@ -54,11 +62,7 @@ public final class EntryCodec {
     /** Applies the entry's differences to {@code header}, and returns a reader positioned at its first effect. */
     static ByteReader readHeader(byte[] entry, PartitionHeader header) {
         var reader = new ByteReader(entry);
-        int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException(
-                    "unknown partition format: version=%d, supported=%d".formatted(version, FORMAT_VERSION));
-        }
+        ClusterVersion.requireSupported("partition", reader.readByte());
         header.applyDelta(reader);
         return reader;
     }
@@ -73,6 +77,7 @@ public final class EntryCodec {
                 new Effect.PutMetadata(Key.readFrom(reader), DocumentMetadata.readFrom(reader), reader.readBoolean());
             case REMOVE_DOCUMENT ->
                 new Effect.RemoveDocument(Key.readFrom(reader), Effect.RemoveDocument.UNKNOWN_SEQUENCE);
+            case REMOVE_SEQUENCED_DOCUMENT -> new Effect.RemoveDocument(Key.readFrom(reader), reader.readVarLong());
             case APPEND_MUTATION -> new Effect.AppendMutation(Mutation.readFrom(reader));
             case REPLACE_MUTATION -> new Effect.ReplaceMutation(Mutation.readFrom(reader));
             case PUT_RECORD -> readRecordOrRemoval(reader);
@@ -85,7 +90,7 @@ public final class EntryCodec {
         int tableId = reader.readByte();
         byte[] key = reader.readBytes();
         byte[] value = reader.readBytes();
-        if (tableId != Table.REMOVED_SEQUENCE.getId()) {
+        if (tableId != REMOVED_SEQUENCE_TABLE_ID) {
             return new Effect.SetRecord(tableId, key, value);
         }
         int code = reader.readByte();
@@ -100,7 +105,7 @@ public final class EntryCodec {
                 + document.metadata().localAttributes().getSizeBytes();
     }
 
-    private static void writeEffect(Effect effect, ByteWriter writer) {
+    private static void writeEffect(int formatVersion, Effect effect, ByteWriter writer) {
         switch (effect) {
             case Effect.LocalWrite write -> {
                 writer.writeByte(LOCAL_WRITE);
@@ -118,7 +123,7 @@ public final class EntryCodec {
                 put.metadata().writeTo(writer);
                 writer.writeBoolean(put.isImport());
             }
-            case Effect.RemoveDocument remove -> writeRemoval(remove, writer);
+            case Effect.RemoveDocument remove -> writeRemoval(formatVersion, remove, writer);
             case Effect.AppendMutation append -> {
                 writer.writeByte(APPEND_MUTATION);
                 append.mutation().writeTo(writer);
@@ -131,13 +136,13 @@ public final class EntryCodec {
         }
     }
 
-    // The sequence precedes the removal in the form of a record, which a replica of release 0.1.0 stores and ignores.
-    private static void writeRemoval(Effect.RemoveDocument remove, ByteWriter writer) {
-        byte[] sequence =
-                ByteBuffer.allocate(Long.BYTES).putLong(remove.changeSequence()).array();
-        writeRecord(new Effect.SetRecord(Table.REMOVED_SEQUENCE.getId(), new byte[0], sequence), writer);
-        writer.writeByte(REMOVE_DOCUMENT);
+    private static void writeRemoval(int formatVersion, Effect.RemoveDocument remove, ByteWriter writer) {
+        boolean hasSequence = formatVersion >= ClusterVersion.V2;
+        writer.writeByte(hasSequence ? REMOVE_SEQUENCED_DOCUMENT : REMOVE_DOCUMENT);
         remove.key().writeTo(writer);
+        if (hasSequence) {
+            writer.writeVarLong(remove.changeSequence());
+        }
     }
 
     private static void writeRecord(Effect.SetRecord set, ByteWriter writer) {

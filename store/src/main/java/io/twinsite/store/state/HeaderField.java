@@ -20,7 +20,7 @@ public enum HeaderField {
     CONFLICT_COUNT,
     CONFLICTS_LOST,
     CONFLICTS_WON,
-    /** The highest timestamp or CAS of a purged tombstone. */
+    /** The highest timestamp of a purged tombstone. Before cluster version 2, also the highest CAS. */
     PURGE_FLOOR,
     /** The timestamp up to which a purge or a recovery may have erased the verdict on a write of the other site. */
     INBOUND_VERDICT_FLOOR,
@@ -42,7 +42,7 @@ public enum HeaderField {
     RECOVERY_STATE,
     /** 1 until a merge request has entered the stream, otherwise 0. */
     MERGE_REQUEST_PENDING,
-    /** 1 if the other site replaced its stream during this merge, otherwise 0. */
+    /** 0 unless the other site replaced its stream during this merge; 2 if this side is known to be intact, else 1. */
     PEER_STREAM_REPLACED,
     MERGE_SEND_STEP,
     MERGE_RECEIVE_STEP,
@@ -67,5 +67,15 @@ public enum HeaderField {
     /** {@link #ELAPSED_CLOCK} minus the monotonic clock of the leader that logged it. */
     ELAPSED_CLOCK_OFFSET,
     /** The boot ID of the leader that logged {@link #ELAPSED_CLOCK}. */
-    ELAPSED_CLOCK_BOOT_ID
+    ELAPSED_CLOCK_BOOT_ID,
+    /** No local write that lands after {@link #BRANCH_LIMIT} was set has a timestamp up to this one. */
+    BRANCH_END_TIMESTAMP,
+    /** The timestamp up to which this side retained all its own writes when it last went backward. */
+    RETAINED_TIMESTAMP,
+    /** The wall time, in milliseconds, at which this side last found that it went backward, or 0. */
+    HISTORY_LOSS_MILLIS,
+    /** The highest CAS of a purged tombstone. */
+    CAS_FLOOR,
+    /** No version exceeds both this timestamp and {@link #HYBRID_CLOCK}; 0 if no such limit is known. */
+    FUTURE_VERSION_LIMIT
 }

@@ -1,6 +1,6 @@
 package io.twinsite.store.state;
 
-/** A partition's record tables, with their stable IDs in the disk format. */
+/** A partition's record tables, with their stable IDs in the disk format. Earlier releases used IDs 7 and 9. */
 public enum Table {
     /** Conflict ID to conflict record. */
     CONFLICTS(0),
@@ -16,10 +16,12 @@ public enum Table {
     RECEIVED_TOMBSTONES(5),
     /** Dictionary ID to compression dictionary, and one record that lists the IDs. */
     DICTIONARIES(6),
+    /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
+    MERGE_VERSIONS(14),
     /** Inbound sequence to the elided write whose body the other site must keep. */
     MISSING_BODIES(8),
-    /** Never read. {@link EntryCodec} encodes the change sequence of a removed tombstone as a record of this table. */
-    REMOVED_SEQUENCE(9);
+    /** Site and document key to the version, far in the future, up to which verdicts may be erased. */
+    KEY_VERDICT_FLOORS(15);
 
     private final int id;
 

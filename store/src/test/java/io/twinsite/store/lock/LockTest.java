@@ -7,6 +7,7 @@ import static io.twinsite.store.testing.Requests.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -49,6 +50,11 @@ class LockTest {
         assertThat(east.getDocument(KEY).getVisibleCas()).isEqualTo(original.cas());
         assertThat(east.executeRequest(new Request.Unlock(KEY, token)).getErrorCode())
                 .isEqualTo(ErrorCode.NOT_LOCKED);
+    }
+
+    @Test
+    void issuesPositiveTokenAboveTheLatestPossibleTimestamp() {
+        assertThat(token).isGreaterThan(HybridClock.getNextTimestamp(0, Long.MAX_VALUE) + (1L << 57));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.twinsite.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.store.testing.TestSite;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Release 0.1.0 neither logs nor stores the change sequences of the tombstones that it removes. */
 class ReleasedFormatTest {
@@ -36,12 +38,24 @@ class ReleasedFormatTest {
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(CHANGE_SEQUENCE);
     }
 
-    @Test
-    void encodesRemovalWithEffectCodesOfRelease() {
-        byte[] entry = encodeEntry(new PartitionHeader(), List.of(new Effect.RemoveDocument(Key.of("k"), 7)));
+    @ParameterizedTest
+    @CsvSource({"1,010004016B", "2,02000D016B07"})
+    void encodesRemovalInFormatOfActiveVersion(int formatVersion, String expectedHex) {
+        byte[] entry =
+                encodeEntry(formatVersion, new PartitionHeader(), List.of(new Effect.RemoveDocument(Key.of("k"), 7)));
 
-        // PUT_RECORD, table 9, an empty key and 8 bytes precede the released encoding.
-        assertThat(entry).asHexString().isEqualTo("0100" + "06090008" + "0000000000000007" + "04016B");
+        assertThat(entry).asHexString().isEqualTo(expectedHex);
+    }
+
+    /** The first entry is of release 0.1.1, in which a record of table 9 precedes the removal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"010006090008000000000000000704016B", "02000D016B07"})
+    void readsChangeSequenceOfRemoval(String entryHex) {
+        var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
+
+        state.applyEntry(2, HexFormat.of().parseHex(entryHex), null);
+
+        assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(7);
     }
 
     private AppliedState openReleasedState(HeaderField nonZeroField) {
@@ -49,14 +63,14 @@ class ReleasedFormatTest {
         header.setValue(HeaderField.CHANGE_SEQUENCE, CHANGE_SEQUENCE);
         header.setValue(nonZeroField, 1);
         var storage = site.getContext().getStorage().getPartition(0);
-        storage.setHeaderEncoder(() -> encodeEntry(header, List.of()));
+        storage.setHeaderEncoder(() -> encodeEntry(ClusterVersion.V1, header, List.of()));
         storage.markApplied(1);
         return new AppliedState(0, site.getContext());
     }
 
-    private static byte[] encodeEntry(PartitionHeader header, List<Effect> effects) {
+    private static byte[] encodeEntry(int formatVersion, PartitionHeader header, List<Effect> effects) {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(new PartitionHeader(), header, effects, writer);
+        EntryCodec.writeEntry(formatVersion, new PartitionHeader(), header, effects, writer);
         return writer.toByteArray();
     }
 }

@@ -2,6 +2,7 @@ package io.twinsite.store.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -18,6 +19,7 @@ import io.twinsite.store.api.Response;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.shard.ShardContext;
+import io.twinsite.store.shard.SiteTime;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,8 +41,9 @@ public final class TestSite {
     private final FakeLog log = new FakeLog();
     private Replica leader;
     private Replica follower;
+    private boolean isTimeConfirmed;
 
-    private final class Replica {
+    private final class Replica implements SiteTime {
         final FakeClock clock;
         final MemoryEngine engine;
         final ShardContext context;
@@ -58,9 +61,21 @@ public final class TestSite {
                     settings,
                     engine.getShard(0),
                     new DictionaryRegistry(COMPRESSION, Runnable::run),
+                    ClusterVersion.createLatest(),
                     unused -> {});
+            context.setSiteTime(this);
             partition = new Partition(0, context, log);
             appliedIndex = partition.getAppliedIndex();
+        }
+
+        @Override
+        public long getNanos() {
+            return clock.getWallNanos();
+        }
+
+        @Override
+        public boolean isConfirmed() {
+            return isTimeConfirmed;
         }
 
         void applyCommittedEntries() {
@@ -202,6 +217,11 @@ public final class TestSite {
             leader.context.tick();
             runUntilIdle();
         }
+    }
+
+    /** From now on, both sites agree with the wall clocks. */
+    public void confirmTime() {
+        isTimeConfirmed = true;
     }
 
     public void stepWallClocks(Duration step) {

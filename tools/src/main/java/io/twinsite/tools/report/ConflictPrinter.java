@@ -33,12 +33,11 @@ public final class ConflictPrinter {
     }
 
     public static void printConflict(ConflictJson conflict) {
-        var margin = Duration.ofNanos(conflict.winner().version().timestamp()
-                - conflict.loser().version().timestamp());
+
         printLine("%s  lost at %s, detected %s".formatted(conflict.key(), conflict.lostAt(), conflict.detectedAt()));
         printLine("  loser   " + Versions.formatVersion(conflict.loser().version()));
-        printLine("  winner  %s (%s later)"
-                .formatted(Versions.formatVersion(conflict.winner().version()), Quantities.formatDuration(margin)));
+        printLine("  winner  " + describeWinner(conflict));
+        printLine("  reason  " + conflict.reason());
         printLine("  body    " + describeBody(conflict.loser()));
         printLine("  id      " + conflict.id());
     }
@@ -53,6 +52,16 @@ public final class ConflictPrinter {
                 .forEach(range -> printDiagnostic(
                         "Records that %s detected before %s were purged.".formatted(range.site(), range.until())));
         summary.notes().forEach(note -> printDiagnostic("Note: " + note));
+    }
+
+    private static String describeWinner(ConflictJson conflict) {
+        var version = conflict.winner().version();
+        if (version.timestamp() == 0) {
+            return "(a delete whose tombstone was purged)";
+        }
+        var margin = Duration.ofNanos(
+                version.timestamp() - conflict.loser().version().timestamp());
+        return "%s (%s later)".formatted(Versions.formatVersion(version), Quantities.formatDuration(margin));
     }
 
     private static String describeBody(ConflictJson.Loser loser) {

@@ -14,15 +14,19 @@ import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.PartitionSummary;
 import io.twinsite.protocol.http.ReplicationSummary;
 import io.twinsite.protocol.http.SiteStatus;
+import io.twinsite.tools.terminal.Quantities;
 import io.twinsite.tools.terminal.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongFunction;
 
 /** Prints the cluster's status, alerts first. */
 public final class StatusPrinter {
     /** A stream whose lag exceeds this gets its estimates and worst partitions shown. */
     private static final long NOTABLE_LAG_MILLIS = 1000;
+
+    private static final String UNKNOWN = "unknown";
 
     private StatusPrinter() {}
 
@@ -49,11 +53,11 @@ public final class StatusPrinter {
                     site.nodes().stream().filter(NodeStatus::reachable).count() + "/"
                             + site.nodes().size(),
                     site.servingPartitionCount() + "/" + site.partitionCount(),
-                    formatCount(site.documentCount()),
-                    formatCount(Math.round(site.replication().writesPerSecond())),
-                    formatCount(site.lockCount()),
-                    formatCount(site.deferredWriteCount()),
-                    formatCount(site.conflictCount()));
+                    formatFigure(site, site.documentCount(), Quantities::formatCount),
+                    formatFigure(site, Math.round(site.replication().writesPerSecond()), Quantities::formatCount),
+                    formatFigure(site, site.lockCount(), Quantities::formatCount),
+                    formatFigure(site, site.deferredWriteCount(), Quantities::formatCount),
+                    formatFigure(site, site.conflictCount(), Quantities::formatCount));
         }
         printSection(table);
     }
@@ -65,17 +69,20 @@ public final class StatusPrinter {
             table.addRow(
                     formatStreamName(site),
                     formatConstant(stream.linkState()),
-                    formatMillis(stream.lagMillis()),
-                    "%s (%s)".formatted(formatCount(stream.backlogCount()), formatBytes(stream.backlogBytes())),
+                    formatFigure(site, stream.lagMillis(), Quantities::formatMillis),
+                    formatFigure(
+                            site,
+                            stream.backlogCount(),
+                            count -> "%s (%s)".formatted(formatCount(count), formatBytes(stream.backlogBytes()))),
                     formatBitRate(stream.linkBytesPerSecond()),
-                    formatMillis(stream.clockSkewMillis()));
+                    stream.clockSkewMillis() == null ? UNKNOWN : formatMillis(stream.clockSkewMillis()));
         }
         printSection(table);
     }
 
     private static void printEstimates(SiteStatus site) {
         ReplicationSummary stream = site.replication();
-        if (stream.lagMillis() <= NOTABLE_LAG_MILLIS) {
+        if (stream.lagMillis() <= NOTABLE_LAG_MILLIS || !stream.complete()) {
             return;
         }
         String drainEstimate = stream.drainSeconds() == null
@@ -98,8 +105,8 @@ public final class StatusPrinter {
             table.addRow(
                     partition.site() + "/" + partition.partition(),
                     requireNonNullElse(partition.leader(), "none"),
-                    formatMillis(partition.lagMillis()),
-                    formatCount(partition.backlogCount()),
+                    partition.leader() == null ? UNKNOWN : formatMillis(partition.lagMillis()),
+                    partition.leader() == null ? UNKNOWN : formatCount(partition.backlogCount()),
                     requireNonNullElse(partition.problem(), ""));
         }
         if (!partitions.isEmpty()) {
@@ -126,6 +133,13 @@ public final class StatusPrinter {
             }
         }
         printSection(table);
+    }
+
+    private static String formatFigure(SiteStatus site, long value, LongFunction<String> formatter) {
+        if (site.replication().complete()) {
+            return formatter.apply(value);
+        }
+        return value == 0 ? UNKNOWN : ">= " + formatter.apply(value);
     }
 
     private static void printSection(Table table) {

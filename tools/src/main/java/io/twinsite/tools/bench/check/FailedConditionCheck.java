@@ -40,7 +40,7 @@ final class FailedConditionCheck {
     /** Importers change a CAS without a trace in the history, so only a later response with that CAS refutes a mismatch. */
     void checkCasMismatches() {
         Map<Long, Operation> earliestByCas = selectFailures(Outcome.CAS_MISMATCH).stream()
-                .filter(mismatch -> mismatch.cas() > 0)
+                .filter(mismatch -> mismatch.getDocumentCas() > 0)
                 .collect(Collectors.toMap(
                         Operation::cas,
                         Function.identity(),

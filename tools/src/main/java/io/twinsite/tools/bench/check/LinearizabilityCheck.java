@@ -58,7 +58,8 @@ final class LinearizabilityCheck {
             for (; byEnd.get(endedCount).endNanos() < observation.startNanos(); endedCount++) {
                 Operation ended = byEnd.get(endedCount);
                 newestState = newestState == null || coversState(ended, newestState) ? ended : newestState;
-                highestCas = highestCas == null || ended.cas() > highestCas.cas() ? ended : highestCas;
+                highestCas =
+                        highestCas == null || ended.getDocumentCas() > highestCas.getDocumentCas() ? ended : highestCas;
             }
             if (newestState != null && highestCas != null) {
                 checkSuccessor(newestState, highestCas, observation);
@@ -71,7 +72,8 @@ final class LinearizabilityCheck {
         if (!coversState(later, newestState)) {
             history.reportViolation(
                     ViolationKind.VERSION_DECREASED, "a later request saw an older state", newestState, later);
-        } else if (later.cas() > 0 && later.cas() < highestCas.cas() + (isWrite ? 1 : 0)) {
+        } else if (later.getDocumentCas() > 0
+                && later.getDocumentCas() < highestCas.getDocumentCas() + (isWrite ? 1 : 0)) {
             history.reportViolation(ViolationKind.CAS_DECREASED, "a later request saw an older CAS", highestCas, later);
         }
     }

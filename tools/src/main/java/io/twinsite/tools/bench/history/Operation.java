@@ -5,6 +5,7 @@ import static io.twinsite.model.Site.WEST;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -51,6 +52,11 @@ public record Operation(
         VersionVector vector = VersionVector.EMPTY.withVersion(loser);
         return new Operation(
                 keyIndex, OperationType.CONFLICT_RECORD, lostAt, Outcome.SUCCEEDED, 0, 0, vector, 0, bodyId, winner);
+    }
+
+    /** Returns {@link #cas}, or 0 if that is a lock token or the lock sentinel. */
+    public long getDocumentCas() {
+        return cas > 0 && cas < Limits.MIN_LOCK_TOKEN ? cas : 0;
     }
 
     public boolean isSuccessful() {

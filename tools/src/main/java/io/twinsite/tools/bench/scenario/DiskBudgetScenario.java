@@ -29,7 +29,7 @@ final class DiskBudgetScenario implements Scenario {
     @Override
     public LoadReport runScenario(ScenarioRun run) {
         ByteSize budget = run.getFaults().getTuning().backlogDiskBudget();
-        if (budget.bytes() > MAX_BUDGET.bytes()) {
+        if (budget == null || budget.bytes() > MAX_BUDGET.bytes()) {
             throw new ToolException(
                     "start the cluster with `--set backlog_disk_budget=256MiB`: backlog_disk_budget=%s, limit=%s"
                             .formatted(budget, MAX_BUDGET));

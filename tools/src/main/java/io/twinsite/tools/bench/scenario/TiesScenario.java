@@ -4,6 +4,7 @@ import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 
 import io.twinsite.model.Site;
+import io.twinsite.tools.Polling;
 import io.twinsite.tools.bench.history.Operation;
 import io.twinsite.tools.bench.history.OperationType;
 import io.twinsite.tools.bench.load.Worker;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 final class TiesScenario implements Scenario {
     private static final int TIE_COUNT = 3_000;
     private static final Duration CLOCK_OFFSET = Duration.ofMinutes(10);
+    private static final Duration CLOCK_EXCHANGE_DURATION = Duration.ofSeconds(2);
     private static final int MAX_STEP_COUNT = 10_000;
 
     private record Tie(OperationType eastWrite, OperationType westWrite) {}
@@ -41,10 +43,13 @@ final class TiesScenario implements Scenario {
     @Override
     public LoadReport runScenario(ScenarioRun run) {
         FaultInjector faults = run.getFaults();
+        // Nodes follow a large step only if both sites make it (rule 8).
         faults.setClockOffset(faults.listNodes(EAST), CLOCK_OFFSET);
-        run.getWorkers().upsertKeys("Advancing the partitions' clocks", EAST, _ -> true);
-        faults.resetClocks();
+        faults.setClockOffset(faults.listNodes(WEST), CLOCK_OFFSET);
+        Polling.sleep(CLOCK_EXCHANGE_DURATION);
         run.getWorkers().upsertKeys("Writing future versions", EAST, _ -> true);
+        faults.resetClocks();
+        Polling.sleep(CLOCK_EXCHANGE_DURATION);
         run.getSession().waitUntilDrained();
 
         faults.changeLink(LinkControl::cutLink);

@@ -2,17 +2,22 @@ package io.twinsite.storage.memory;
 
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
+import io.twinsite.storage.segment.SegmentDisk;
+import io.twinsite.storage.segment.SegmentFile;
+import io.twinsite.storage.segment.SegmentMapping;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A deterministic, single-threaded disk that loses unsynced writes, fills up, fails and flips bits on request. */
-public final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk, SegmentDisk {
     private static final int WRITE_BUFFER_BYTES = 2 * BLOCK_BYTES;
 
     private final SortedMap<String, MemoryFile> files = new TreeMap<>();
@@ -20,9 +25,13 @@ public final class MemoryDisk implements Disk {
     /** The directory as of the last sync, followed by its state after each later change. */
     private final List<SortedMap<String, MemoryFile>> directoryVersions = new ArrayList<>();
 
-    private long capacityBytes = Long.MAX_VALUE;
+    private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private long remainingOperationCount = Long.MAX_VALUE;
+    private boolean waitsForSpace;
     private boolean isNextSyncFailing;
+    private boolean isEvictingPages;
+    private int deletedFileCount;
+    private Runnable waitListener = () -> {};
 
     public MemoryDisk() {
         recordDirectoryVersion();
@@ -30,7 +39,17 @@ public final class MemoryDisk implements Disk {
 
     /** Makes writes fail that would grow the files beyond {@code newCapacityBytes} in total. */
     public void setCapacityBytes(long newCapacityBytes) {
-        capacityBytes = newCapacityBytes;
+        setFreeBytes(() -> newCapacityBytes - getUsedBytes());
+    }
+
+    /** Makes writes fail that would grow the files by more than {@code newFreeBytes} then returns. */
+    public void setFreeBytes(LongSupplier newFreeBytes) {
+        freeBytes = newFreeBytes;
+    }
+
+    /** Makes a write without space wait instead of failing, as a real segment file's does. */
+    void enableWaitingForSpace() {
+        waitsForSpace = true;
     }
 
     /** Makes the next file sync fail and drop that file's unsynced writes. */
@@ -45,12 +64,12 @@ public final class MemoryDisk implements Disk {
 
     /** Inverts one random bit of one random file, if the disk holds any data. */
     public void flipRandomBit(RandomGenerator random) {
-        List<MemoryFile> candidates =
-                files.values().stream().filter(file -> file.getSizeBytes() > 0).toList();
-        if (!candidates.isEmpty()) {
-            MemoryFile file = candidates.get(random.nextInt(candidates.size()));
-            file.flipBit(random.nextLong(file.getSizeBytes() * Byte.SIZE));
-        }
+        pickFile(random).ifPresent(file -> file.flipBit(random.nextLong(file.getSizeBytes() * Byte.SIZE)));
+    }
+
+    /** Makes one random sector unreadable until it is written: reads fail, and a mapping shows zeros. */
+    public void failRandomSector(RandomGenerator random) {
+        pickFile(random).ifPresent(file -> file.failSector(random.nextLong(file.getSizeBytes())));
     }
 
     public void flipBit(String name, long bitIndex) throws IOException {
@@ -65,19 +84,35 @@ public final class MemoryDisk implements Disk {
         var copy = new MemoryDisk();
         directoryVersions
                 .get(random.nextInt(directoryVersions.size()))
-                .forEach((name, file) -> copy.addSyncedFile(name, file.copyAfterPowerLoss(random)));
+                .forEach((name, file) -> copy.addSyncedFile(name, file.copyAfterPowerLoss(copy, random)));
         return copy;
     }
 
     /** Returns an independent disk with every write so far, synced, and without injected failures. */
     public MemoryDisk copyDisk() {
         var copy = new MemoryDisk();
-        files.forEach((name, file) -> copy.addSyncedFile(name, file.readBytes(0, (int) file.getSizeBytes())));
+        files.forEach((name, file) -> copy.addSyncedFile(name, file.copyFile(copy, (int) file.getSizeBytes())));
         return copy;
     }
 
     public long getUsedBytes() {
         return files.values().stream().mapToLong(MemoryFile::getSizeBytes).sum();
+    }
+
+    /** Returns the number of deletions since the previous call. */
+    public int takeDeletedFileCount() {
+        int count = deletedFileCount;
+        deletedFileCount = 0;
+        return count;
+    }
+
+    /** Removes the mappings of a process that exited while it opened its engine. */
+    void removeAllMappings() {
+        files.values().forEach(MemoryFile::removeAllMappings);
+    }
+
+    public int getMappingCount() {
+        return files.values().stream().mapToInt(MemoryFile::getMappingCount).sum();
     }
 
     @Override
@@ -87,12 +122,22 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        if (!files.containsKey(name)) {
-            beginOperation(0);
-            files.put(name, new MemoryFile(this, new byte[0]));
-            recordDirectoryVersion();
-        }
-        return getFile(name);
+        return createIfAbsent(name);
+    }
+
+    @Override
+    public SegmentFile openSegmentFile(String name) throws IOException {
+        return createIfAbsent(name);
+    }
+
+    @Override
+    public SegmentMapping mapFile(String name) throws IOException {
+        return getFile(name).addMapping();
+    }
+
+    @Override
+    public String describeFile(String name) {
+        return name;
     }
 
     @Override
@@ -104,11 +149,13 @@ public final class MemoryDisk implements Disk {
     @Override
     public void deleteFile(String name) throws IOException {
         removeFile(name);
+        deletedFileCount++;
         recordDirectoryVersion();
     }
 
     @Override
     public void syncDirectory() throws IOException {
+        waitForDevice();
         beginOperation(0);
         markDirectorySynced();
     }
@@ -118,12 +165,31 @@ public final class MemoryDisk implements Disk {
         return ByteBuffer.allocate(WRITE_BUFFER_BYTES);
     }
 
+    void setWaitListener(Runnable listener) {
+        waitListener = listener;
+    }
+
+    void waitForDevice() {
+        waitListener.run();
+    }
+
+    void setEvictingPages(boolean isEvicting) {
+        isEvictingPages = isEvicting;
+    }
+
+    boolean isEvictingPages() {
+        return isEvictingPages;
+    }
+
     void beginOperation(long growthBytes) throws IOException {
         if (remainingOperationCount-- <= 0) {
             throw new IOException("Input/output error");
         }
-        if (growthBytes > 0 && getUsedBytes() + growthBytes > capacityBytes) {
-            throw new IOException("No space left on device");
+        while (growthBytes > 0 && growthBytes > freeBytes.getAsLong()) {
+            if (!waitsForSpace) {
+                throw new IOException("No space left on device");
+            }
+            waitListener.run();
         }
     }
 
@@ -131,6 +197,21 @@ public final class MemoryDisk implements Disk {
         boolean isFailing = isNextSyncFailing;
         isNextSyncFailing = false;
         return isFailing;
+    }
+
+    private Optional<MemoryFile> pickFile(RandomGenerator random) {
+        List<MemoryFile> candidates =
+                files.values().stream().filter(file -> file.getSizeBytes() > 0).toList();
+        return candidates.isEmpty() ? Optional.empty() : Optional.of(candidates.get(random.nextInt(candidates.size())));
+    }
+
+    private MemoryFile createIfAbsent(String name) throws IOException {
+        if (!files.containsKey(name)) {
+            beginOperation(0);
+            files.put(name, new MemoryFile(this, new byte[0]));
+            recordDirectoryVersion();
+        }
+        return getFile(name);
     }
 
     private MemoryFile getFile(String name) throws IOException {
@@ -144,12 +225,15 @@ public final class MemoryDisk implements Disk {
     private MemoryFile removeFile(String name) throws IOException {
         beginOperation(0);
         MemoryFile file = getFile(name);
+        if (file.getMappingCount() > 0) {
+            throw new IllegalStateException("a removed file is still mapped: name=" + name);
+        }
         files.remove(name);
         return file;
     }
 
-    private void addSyncedFile(String name, byte[] content) {
-        files.put(name, new MemoryFile(this, content));
+    private void addSyncedFile(String name, MemoryFile file) {
+        files.put(name, file);
         markDirectorySynced();
     }
 

@@ -1,0 +1,131 @@
+package io.twinsite.distribution.sdk;
+
+import static com.couchbase.client.java.kv.ReplaceOptions.replaceOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.couchbase.client.core.error.CasMismatchException;
+import com.couchbase.client.core.error.CouchbaseException;
+import com.couchbase.client.core.error.DocumentExistsException;
+import com.couchbase.client.java.Cluster;
+import com.couchbase.client.java.Collection;
+import com.couchbase.client.java.manager.bucket.BucketSettings;
+import com.couchbase.client.java.manager.user.Group;
+import com.couchbase.client.java.manager.user.User;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.model.Limits;
+import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.config.Role;
+import io.twinsite.protocol.kv.KvFrame;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.function.Executable;
+import org.springframework.dao.OptimisticLockingFailureException;
+import org.springframework.data.annotation.Id;
+import org.springframework.data.annotation.Version;
+import org.springframework.data.couchbase.SimpleCouchbaseClientFactory;
+import org.springframework.data.couchbase.core.CouchbaseTemplate;
+import org.springframework.data.couchbase.core.convert.MappingCouchbaseConverter;
+
+/** What frameworks and applications do around locks and at start-up. */
+class ApplicationCompatibilityIT {
+    @RegisterExtension
+    @Order(SdkClients.CLUSTER_ORDER)
+    static final TestCluster CLUSTER = new TestCluster();
+
+    @RegisterExtension
+    static final SdkClients SDK = new SdkClients(CLUSTER);
+
+    private static final Duration LOCK_DURATION = Duration.ofMillis(Limits.MAX_LOCK_MILLIS);
+
+    private final String key = UUID.randomUUID().toString();
+    private Cluster connection;
+    private Collection east;
+
+    /** A Spring Data entity. */
+    static final class Pallet {
+        @Id
+        String id;
+
+        @Version
+        long version;
+
+        int dock;
+    }
+
+    @BeforeEach
+    void openConnection() {
+        east = SDK.getCollection("east");
+        connection = SDK.getConnection(
+                "east", CLUSTER.getLocalCluster().getCredentials().getUser(Role.APPLICATION));
+    }
+
+    @Test
+    void savesLockedEntityWithSpringData() {
+        var converter = new MappingCouchbaseConverter();
+        converter.afterPropertiesSet();
+        var template = new CouchbaseTemplate(
+                new SimpleCouchbaseClientFactory(connection, ClusterFile.BUCKET, null), converter);
+        var pallet = new Pallet();
+        pallet.id = key;
+        template.save(pallet);
+
+        Pallet locked = template.findById(Pallet.class).withLock(LOCK_DURATION).one(key);
+        pallet.version = locked.version;
+        locked.dock = 7;
+        template.save(locked);
+
+        assertThat(template.findById(Pallet.class).one(key).dock).isEqualTo(7);
+        assertThat(east.get(key).cas()).isNotEqualTo(KvFrame.LOCKED_CAS);
+        assertThrows(OptimisticLockingFailureException.class, () -> template.save(pallet));
+    }
+
+    @Test
+    void failsFalseConditionsWhileTheLockIsHeld() {
+        long staleCas = east.insert(key, 1).cas();
+        east.upsert(key, 2);
+        long token = east.getAndLock(key, LOCK_DURATION).cas();
+
+        assertThrows(DocumentExistsException.class, () -> east.insert(key, 3));
+        assertThrows(
+                CasMismatchException.class,
+                () -> east.replace(key, 3, replaceOptions().cas(staleCas)));
+
+        east.unlock(key, token);
+        assertThat(east.get(key).contentAs(Integer.class)).isEqualTo(2);
+    }
+
+    @Test
+    void describesTheBucketAndRefusesOtherManagementCalls() {
+        var buckets = connection.buckets();
+        var users = connection.users();
+        var collections = connection.bucket(ClusterFile.BUCKET).collections();
+        BucketSettings settings = buckets.getBucket(ClusterFile.BUCKET);
+        assertThat(settings.name()).isEqualTo(ClusterFile.BUCKET);
+
+        List<Executable> calls = List.of(
+                () -> buckets.getBucket("other"),
+                buckets::getAllBuckets,
+                () -> buckets.createBucket(BucketSettings.create("other")),
+                () -> buckets.updateBucket(settings),
+                () -> buckets.flushBucket(ClusterFile.BUCKET),
+                () -> buckets.dropBucket(ClusterFile.BUCKET),
+                users::getAllUsers,
+                users::getAllGroups,
+                users::getRoles,
+                () -> users.upsertUser(new User("other")),
+                () -> users.upsertGroup(new Group("other")),
+                () -> users.dropUser("other"),
+                () -> users.changePassword("other"),
+                collections::getAllScopes,
+                () -> collections.createScope("other"),
+                () -> collections.createCollection("_default", "other"),
+                () -> collections.dropScope("other"));
+        assertThat(calls).allSatisfy(call -> assertThrows(CouchbaseException.class, call));
+    }
+}

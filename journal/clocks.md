@@ -1,0 +1,34 @@
+# Wrong clocks
+
+## Problem
+
+A hybrid clock that never goes backward keeps a wrong time after the wall clock is corrected. Older writes then beat
+newer ones on every key of the partition, for as long as the step was. The first defense ignored a forward step of more
+than an hour for 10 s, so that the node could hand over its leaderships. `WrongClockTest` showed it failing for a step of
+50 minutes, for a node without a majority to compare with, and for a whole site, where it also purged conflict records.
+
+## Decision
+
+[Rule 8](../docs/replication-rules.md#8-clocks): keep a running time on the monotonic clock, follow a large step only on
+the evidence of both sites, and let the hybrid clock return.
+
+`experiments/replication-model/check_clocks.py` finds no violation in 6.5 million states, and one for each of nine
+shortcuts. Two of them were in the rule as first written:
+
+| Shortcut | Violation | Correction |
+|---|---|---|
+| Purge whenever both sites' times are past the retention | While both sites are ahead, a tombstone from the future raises `purgeFloor`, which dates every later write of the partition | After a large forward step, a tombstone also waits until the time without that step has passed it, for at most 7 days |
+| Date a holder's losers at their capped arrival time | Equal arrival times give two losers one version | In a capped queue, losers take the timestamps directly below the holder's |
+
+## Rejected without building
+
+| Option | Why not |
+|---|---|
+| Follow as soon as both sites' samples agree | Announcements that waited during a pause agree on a time in the past. The node's own clock must agree too, or the agreement must last 10 s |
+| Cap a future verdict floor at the present | A purged loser would no longer be reported as unknown. It gets a floor for its key |
+| Count future versions with an index | A version becomes a future one only when the clock returns, so a scan is needed anyway |
+
+## Limits
+
+A process that starts while both sites are ahead has seen no step, so it can still purge a future tombstone. A site that
+recovers while its running time is ahead answers `unknown` for replaced writes until that time.

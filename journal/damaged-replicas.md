@@ -1,0 +1,11 @@
+# Damaged replicas
+
+**Problem.** Any bad checksum set aside a node's log and engine. The node then counted as an empty disk, so a second fault blocked every partition.
+
+**Decision.** Votes depend only on the log, so a replica whose state is damaged keeps its log, votes and acknowledges, and asks for a snapshot. The leader reads its whole state before it offers one. A damaged replica leads only to pass its log to a voter that is behind. The WAL corrects one flipped bit per sector from its CRC32C, and attributes a lost commit by each group's later records.
+
+**Rejected.** Moving a log's base past a gap: the base counts as committed, which the entry may not be. Trusting the memberships after a gap: a lost entry may have changed them, so a report must confirm them first.
+
+**What failed.** A damaged candidate never won at first, because a granted pre-vote removed the report that justified its campaign.
+
+**Not built.** Repair of single partitions in RocksDB. Deleting a key range leaves the damaged block, on which a compaction is expected to fail, so it needs a copy of the readable ranges into a new database.

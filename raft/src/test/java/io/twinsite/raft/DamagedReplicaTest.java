@@ -1,0 +1,105 @@
+package io.twinsite.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.raft.GroupStatus.BlockedCause;
+import org.junit.jupiter.api.Test;
+
+class DamagedReplicaTest {
+    private final SimulatedCluster cluster = SimulatedCluster.startConverged(3, RaftSettings.createDefault(3));
+
+    @Test
+    void repairsDamagedLeadersOfDifferentGroupsOnAllNodes() {
+        long[] values = cluster.getGroupIds()
+                .mapToLong(groupId -> cluster.commitValues(groupId, 5))
+                .toArray();
+
+        cluster.getGroupIds()
+                .forEach(groupId -> getStateMachine(1 + groupId, groupId).reportDamage());
+        cluster.waitUntil(() -> cluster.getEventCount("import finished") == 3);
+        cluster.waitUntilConverged();
+
+        cluster.getGroupIds()
+                .forEach(groupId ->
+                        assertThat(cluster.getValues(1 + groupId, groupId)).contains(values[groupId]));
+        assertThat(cluster.getEventCount("import started")).isEqualTo(3);
+    }
+
+    @Test
+    void repairsFollowerUnderContinuousWrites() {
+        getStateMachine(2, 0).reportDamage();
+
+        cluster.waitUntil(() -> cluster.tryProposeValue(0) != 0 && cluster.getEventCount("import finished") == 1);
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getEventCount("import aborted")).isZero();
+    }
+
+    @Test
+    void damagedReplicaSuppliesEntriesWhoseOtherCopyWasOnReplacedDisk() {
+        cluster.network.isolateNode(3);
+        long value = cluster.commitValues(0, 5);
+        cluster.getNode(1).killProcess();
+        cluster.getNode(1).replaceDisk(SimulatedNode.Disk.createEmpty());
+        getStateMachine(2, 0).reportDamage();
+
+        cluster.network.healLinks();
+        cluster.getNode(1).startProcess();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getValues(3, 0)).contains(value);
+    }
+
+    @Test
+    void blocksAndDiscardsNothingIfEveryReplicaIsDamaged() {
+        cluster.commitValues(0, 5);
+        cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).addLatentDamage());
+
+        getStateMachine(2, 0).reportDamage();
+        cluster.loop.advanceTime(30_000);
+
+        assertThat(cluster.getEventCount("import started")).isZero();
+        assertThat(cluster.nodes)
+                .allSatisfy(node -> assertThat(cluster.getStatus(node.nodeId, 0).blockedCause())
+                        .isEqualTo(BlockedCause.DATA_DAMAGED));
+        assertThat(cluster.findLeaderId(1)).isNotZero();
+    }
+
+    @Test
+    void blocksIfOnlyCopyOfCommittedEntryIsDamaged() {
+        cluster.network.isolateNode(3);
+        cluster.commitValues(0, 5);
+        cluster.nodes.forEach(SimulatedNode::killProcess);
+        cluster.getNode(1).replaceDisk(SimulatedNode.Disk.createEmpty());
+        var disk = cluster.getNode(2).copyDisk();
+        disk.logStore().damageEntry(0, disk.logStore().getLastIndex(0) - 1);
+        cluster.getNode(2).replaceDisk(disk);
+
+        cluster.network.healLinks();
+        cluster.nodes.forEach(SimulatedNode::startProcess);
+        cluster.loop.advanceTime(30_000);
+
+        assertThat(cluster.findLeaderId(0)).isZero();
+        assertThat(cluster.getStatus(2, 0).blockedCause()).isEqualTo(BlockedCause.DATA_DAMAGED);
+        assertThat(cluster.getStatus(2, 0).lastIndex())
+                .isEqualTo(disk.logStore().getLastIndex(0));
+        assertThat(cluster.findLeaderId(1)).isNotZero();
+    }
+
+    @Test
+    void reportsFollowerWithHungSyncAsBehind() {
+        cluster.getNode(2).maxSyncMillis = 60_000;
+        cluster.getNode(2).minSyncMillis = 60_000;
+
+        cluster.commitValues(0, 1);
+        cluster.loop.advanceTime(1_000);
+
+        assertThat(cluster.getStatus(1, 0).followers())
+                .extracting(GroupStatus.FollowerStatus::isCaughtUp)
+                .containsExactly(false, true);
+    }
+
+    private SimulatedStateMachine getStateMachine(int nodeId, int groupId) {
+        return cluster.getNode(nodeId).stateMachines.get(groupId);
+    }
+}

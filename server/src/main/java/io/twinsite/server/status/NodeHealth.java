@@ -1,0 +1,46 @@
+package io.twinsite.server.status;
+
+import io.twinsite.node.NodeId;
+import io.twinsite.protocol.http.Alert;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * The faults of a node that still answers.
+ *
+ * @param diskStallMillis the age of the oldest unfinished sync
+ */
+record NodeHealth(long diskStallMillis, List<NodeId> disconnectedPeers) {
+    static final Duration DISK_STALL_THRESHOLD = Duration.ofSeconds(1);
+
+    boolean isDiskStalled() {
+        return diskStallMillis >= DISK_STALL_THRESHOLD.toMillis();
+    }
+
+    static List<Alert> findAlerts(SortedMap<NodeId, NodeHealth> healthByNode) {
+        var alerts = new ArrayList<Alert>();
+        healthByNode.forEach((node, health) -> {
+            String site = node.site().getName();
+            if (health.isDiskStalled()) {
+                alerts.add(new Alert(
+                        Alert.Cause.DISK_STALLED,
+                        site,
+                        "the disk of %s does not complete a sync: stall_ms=%d"
+                                .formatted(node, health.diskStallMillis)));
+            }
+            List<NodeId> runningPeers = health.disconnectedPeers.stream()
+                    .filter(healthByNode::containsKey)
+                    .toList();
+            if (!runningPeers.isEmpty()) {
+                alerts.add(new Alert(
+                        Alert.Cause.PEER_UNREACHABLE,
+                        site,
+                        "%s has no connection to nodes that are running: node_count=%d, first_node=%s"
+                                .formatted(node, runningPeers.size(), runningPeers.getFirst())));
+            }
+        });
+        return alerts;
+    }
+}

@@ -1,0 +1,2 @@
+/** Negotiates the cluster version during a rolling upgrade. */
+package io.twinsite.server.upgrade;

@@ -1,0 +1,157 @@
+package io.twinsite.storage.memory;
+
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.TableRecord;
+import io.twinsite.storage.keyvalue.KeySpace;
+import io.twinsite.storage.keyvalue.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A store whose committed state stands for the disk. */
+public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.Batch, KeyValueStore.Snapshot {
+    /** The value of a damaged key; compared by identity. */
+    private static final byte[] DAMAGED = new byte[0];
+
+    private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    private Runnable waitListener = () -> {};
+    private LongSupplier freeBytes = () -> Long.MAX_VALUE;
+
+    /** Makes the commits after the first wait, as RocksDB's do, while {@code newFreeBytes} returns 0. */
+    void setFreeBytes(LongSupplier newFreeBytes) {
+        freeBytes = newFreeBytes;
+    }
+
+    /** Makes the reads of one random value fail until it is replaced or deleted, if the store holds any. */
+    public synchronized void damageRandomValue(RandomGenerator random) {
+        if (!values.isEmpty()) {
+            damageValue(List.copyOf(values.keySet()).get(random.nextInt(values.size())));
+        }
+    }
+
+    public synchronized void damageValue(byte[] key) {
+        values.replace(key, DAMAGED);
+    }
+
+    @Override
+    public synchronized byte @Nullable [] getValue(byte[] key) {
+        byte[] value = values.get(key);
+        return value == null ? null : verifyValue(key, value);
+    }
+
+    @Override
+    public Cursor openCursor(byte[] fromKey, byte[] toKey) {
+        return new Cursor() {
+            private byte[] nextKey = fromKey;
+
+            @Override
+            public @Nullable TableRecord readNext() {
+                TableRecord record = findFirstRecord(nextKey, toKey);
+                if (record != null) {
+                    nextKey = record.getSuccessorKey();
+                }
+                return record;
+            }
+        };
+    }
+
+    @Override
+    public void commitBatch(Consumer<Batch> batchWriter) {
+        var batch = new DeferredBatch();
+        batchWriter.accept(batch);
+        waitListener.run();
+        while (freeBytes.getAsLong() == 0 && !values.isEmpty()) {
+            waitListener.run();
+        }
+        synchronized (this) {
+            batch.changes.forEach(Runnable::run);
+        }
+    }
+
+    @Override
+    public void putValue(byte[] key, byte[] value) {
+        values.put(key, value);
+    }
+
+    @Override
+    public void deleteValue(byte[] key) {
+        values.remove(key);
+    }
+
+    @Override
+    public void deleteRange(byte[] fromKey, byte[] toKey) {
+        values.subMap(fromKey, toKey).clear();
+    }
+
+    @Override
+    public synchronized Snapshot openSnapshot(int partition) {
+        return copyValues(
+                values.subMap(new KeySpace(partition, 0).getStartKey(), new KeySpace(partition + 1, 0).getStartKey()));
+    }
+
+    void setWaitListener(Runnable listener) {
+        waitListener = listener;
+    }
+
+    public synchronized MemoryKeyValueStore copyStore() {
+        return copyValues(values);
+    }
+
+    @Override
+    public synchronized long getDiskBytes() {
+        return values.entrySet().stream()
+                .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+                .sum();
+    }
+
+    @Override
+    public void close() {}
+
+    private synchronized @Nullable TableRecord findFirstRecord(byte[] fromKey, byte[] toKey) {
+        var entry = values.ceilingEntry(fromKey);
+        return entry == null || Arrays.compareUnsigned(entry.getKey(), toKey) >= 0
+                ? null
+                : new TableRecord(entry.getKey(), verifyValue(entry.getKey(), entry.getValue()));
+    }
+
+    private static MemoryKeyValueStore copyValues(SortedMap<byte[], byte[]> source) {
+        var copy = new MemoryKeyValueStore();
+        copy.values.putAll(source);
+        return copy;
+    }
+
+    private static byte[] verifyValue(byte[] key, byte[] value) {
+        if (value == DAMAGED) {
+            throw new CorruptionException(
+                    "stored value is damaged: key=" + HexFormat.of().formatHex(key));
+        }
+        return value;
+    }
+
+    private final class DeferredBatch implements Batch {
+        final List<Runnable> changes = new ArrayList<>();
+
+        @Override
+        public void putValue(byte[] key, byte[] value) {
+            changes.add(() -> MemoryKeyValueStore.this.putValue(key, value));
+        }
+
+        @Override
+        public void deleteValue(byte[] key) {
+            changes.add(() -> MemoryKeyValueStore.this.deleteValue(key));
+        }
+
+        @Override
+        public void deleteRange(byte[] fromKey, byte[] toKey) {
+            changes.add(() -> MemoryKeyValueStore.this.deleteRange(fromKey, toKey));
+        }
+    }
+}

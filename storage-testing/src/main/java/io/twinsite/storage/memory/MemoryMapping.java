@@ -1,0 +1,64 @@
+package io.twinsite.storage.memory;
+
+import io.twinsite.storage.segment.SegmentMapping;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.BitSet;
+
+/** A view of a {@link MemoryFile}. As with a real mapping, an access after {@link #close} throws. */
+final class MemoryMapping implements SegmentMapping {
+    private final MemoryDisk disk;
+    private final MemoryFile file;
+    private final Arena arena = Arena.ofConfined();
+    private final MemorySegment data;
+    private final BitSet residentBytes = new BitSet();
+
+    MemoryMapping(MemoryDisk disk, MemoryFile file) {
+        this.disk = disk;
+        this.file = file;
+        this.data = arena.allocate(file.getSizeBytes());
+    }
+
+    @Override
+    public MemorySegment getData() {
+        return data.asReadOnly();
+    }
+
+    @Override
+    public boolean isResident(long fromOffset, long toOffset) {
+        return !disk.isEvictingPages() || residentBytes.nextClearBit((int) fromOffset) >= toOffset;
+    }
+
+    @Override
+    public void refreshResidency() {
+        residentBytes.clear();
+    }
+
+    @Override
+    public boolean isLoaded() {
+        return isResident(0, data.byteSize()) && file.isReadable(0, data.byteSize());
+    }
+
+    @Override
+    public void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) throws IOException {
+        disk.waitForDevice();
+        if (!arena.scope().isAlive()) {
+            throw new ClosedChannelException();
+        }
+        file.checkReadable(fromOffset, toOffset);
+        residentBytes.set((int) fromOffset, (int) Math.max(fromOffset, toOffset));
+    }
+
+    @Override
+    public void close() {
+        file.removeMapping(this);
+        arena.close();
+    }
+
+    void updateContent(byte[] content) {
+        MemorySegment.copy(MemorySegment.ofArray(content), 0, data, 0, Math.min(content.length, data.byteSize()));
+    }
+}

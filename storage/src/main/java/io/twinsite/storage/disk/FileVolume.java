@@ -1,0 +1,47 @@
+package io.twinsite.storage.disk;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.twinsite.storage.NativeFunction;
+import io.twinsite.storage.StorageException;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Preallocates space in {@code reserveFile}, whose content is never read. */
+public record FileVolume(Path reserveFile) implements Volume {
+    private static final NativeFunction FALLOCATE =
+            new NativeFunction("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+
+    @Override
+    public long getUsableBytes() {
+        return reserveFile.resolveSibling(".").toFile().getUsableSpace();
+    }
+
+    @Override
+    public long getPreallocatedBytes() {
+        return reserveFile.toFile().length();
+    }
+
+    @Override
+    public void resizePreallocation(long sizeBytes) {
+        try (var channel = FileChannel.open(reserveFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (sizeBytes <= channel.size()) {
+                // A file system may reuse the blocks only once the truncation is durable.
+                channel.truncate(sizeBytes).force(true);
+            } else {
+                FileDescriptors.useDescriptor(
+                        reserveFile, FileDescriptors.O_RDWR, descriptor -> FALLOCATE.call(descriptor, 0L, sizeBytes));
+            }
+        } catch (IOException exception) {
+            if (!DiskFull.isCauseOf(exception)) {
+                throw new StorageException(
+                        "cannot resize the reserve: file=%s, sizeBytes=%d".formatted(reserveFile, sizeBytes),
+                        exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.twinsite.storage.keyvalue;
+
+import io.twinsite.files.AtomicFiles;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.StorageException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** RocksDB's file {@code CURRENT}, which names the manifest and has no checksum. */
+public final class CurrentFile {
+    private CurrentFile() {}
+
+    /** Rewrites the file unless it names a manifest. Throws {@link CorruptionException} if no single one exists. */
+    public static void repairFile(Path directory) {
+        Path file = directory.resolve("CURRENT");
+        String[] manifests = directory.toFile().list((_, name) -> name.matches("MANIFEST-[0-9]+"));
+        if (manifests == null || (manifests.length == 0 && !Files.exists(file))) {
+            return;
+        }
+        try {
+            String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+            if (Arrays.stream(manifests).anyMatch(name -> text.equals(name + "\n"))) {
+                return;
+            }
+            if (manifests.length != 1) {
+                throw new CorruptionException(
+                        "RocksDB's manifest is unknown: file=%s, manifestCount=%d".formatted(file, manifests.length));
+            }
+            AtomicFiles.writeText(file, manifests[0] + "\n");
+        } catch (IOException exception) {
+            throw new StorageException("cannot repair RocksDB's CURRENT: file=" + file, exception);
+        }
+    }
+}

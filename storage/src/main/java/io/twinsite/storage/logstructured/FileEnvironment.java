@@ -1,0 +1,114 @@
+package io.twinsite.storage.logstructured;
+
+import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.keyvalue.CurrentFile;
+import io.twinsite.storage.keyvalue.KeySpace;
+import io.twinsite.storage.keyvalue.KeyValueStore;
+import io.twinsite.storage.keyvalue.RocksConfiguration;
+import io.twinsite.storage.keyvalue.RocksStore;
+import io.twinsite.storage.segment.SegmentDirectory;
+import io.twinsite.storage.segment.SegmentDisk;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.rocksdb.BlockBasedTableConfig;
+
+/** Runs an engine on the file system, RocksDB and platform threads. */
+final class FileEnvironment implements EngineEnvironment {
+    private static final int QUEUE_CAPACITY = 8192;
+
+    private final Path directory;
+    private final long cacheBytes;
+    private final List<ThreadPoolExecutor> executors = new ArrayList<>();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+
+    FileEnvironment(Path directory, long cacheBytes) {
+        this.directory = directory;
+        this.cacheBytes = cacheBytes;
+    }
+
+    @Override
+    public KeyValueStore openStore() {
+        CurrentFile.repairFile(directory.resolve("rocksdb"));
+        var configuration = new RocksConfiguration(cacheBytes);
+        // The persisted index is read only at startup, so it bypasses the block cache.
+        configuration
+                .addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL)
+                .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+        return new RocksStore(directory.resolve("rocksdb"), configuration);
+    }
+
+    @Override
+    public SegmentDisk openSegmentDisk() {
+        return new SegmentDirectory(directory.resolve("segments"));
+    }
+
+    @Override
+    public EngineClock getClock() {
+        return EngineClock.SYSTEM;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return new SecureRandom();
+    }
+
+    @Override
+    public ExecutorService createExecutor(String name, int threadCount) {
+        var threads = threadCount == 1
+                ? Thread.ofPlatform().name(name)
+                : Thread.ofPlatform().name(name + "-", 0);
+        executors.add(new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(QUEUE_CAPACITY),
+                threads.daemon().factory()));
+        return executors.getLast();
+    }
+
+    @Override
+    public void startLoop(String name, LongSupplier round) {
+        var _ = createExecutor(name, 1).submit(() -> {
+            long delayNanos = 0;
+            while (!stopSignal.await(delayNanos, TimeUnit.NANOSECONDS)) {
+                delayNanos = round.getAsLong();
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public void runInParallel(List<Runnable> tasks) {
+        var results = new ArrayList<Future<?>>();
+        // Closing the pool waits for every task, so none uses native memory that a failure then frees.
+        try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            tasks.forEach(task -> results.add(threads.submit(task)));
+        }
+        for (Future<?> result : results) {
+            if (result.state() != Future.State.SUCCESS) {
+                throw StorageException.wrapFailure(
+                        "cannot open the engine: directory=" + directory, result.exceptionNow());
+            }
+        }
+    }
+
+    @Override
+    public void stopThreads() {
+        stopSignal.countDown();
+        executors.forEach(executor -> executor.getQueue().clear());
+        executors.reversed().forEach(ThreadPoolExecutor::close);
+    }
+}

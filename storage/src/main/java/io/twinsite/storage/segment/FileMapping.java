@@ -1,0 +1,71 @@
+package io.twinsite.storage.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A memory mapping of a file, with the kernel's last report of its cached pages. */
+record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemorySegment pageFlags)
+        implements SegmentMapping {
+    private static final int PAGE_BYTES = NativeMemory.getPageBytes();
+
+    static FileMapping mapFile(Path path) throws IOException {
+        var channel = FileChannel.open(path);
+        var arena = Arena.ofShared();
+        var mapping = new FileMapping(
+                channel,
+                arena,
+                channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
+                Arena.ofAuto().allocate(Math.ceilDiv(channel.size(), PAGE_BYTES)));
+        NativeMemory.adviseRandomAccess(mapping.data);
+        mapping.refreshResidency();
+        return mapping;
+    }
+
+    @Override
+    public MemorySegment getData() {
+        return data;
+    }
+
+    @Override
+    public boolean isResident(long fromOffset, long toOffset) {
+        for (long page = fromOffset / PAGE_BYTES; page * PAGE_BYTES < toOffset; page++) {
+            if ((pageFlags.get(JAVA_BYTE, page) & 1) == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void refreshResidency() {
+        NativeMemory.readResidency(data, pageFlags);
+    }
+
+    @Override
+    public boolean isLoaded() {
+        return data.isLoaded();
+    }
+
+    // Reads instead of touching the mapping: a thread that waits in a page fault would delay every JVM safepoint.
+    @Override
+    public void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) throws IOException {
+        for (long offset = fromOffset; offset < toOffset; offset += scratch.capacity()) {
+            channel.read(scratch.clear().limit((int) Math.min(scratch.capacity(), toOffset - offset)), offset);
+        }
+        for (long page = fromOffset / PAGE_BYTES; page * PAGE_BYTES < toOffset; page++) {
+            pageFlags.set(JAVA_BYTE, page, (byte) 1);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        arena.close();
+        channel.close();
+    }
+}

@@ -1,0 +1,94 @@
+package io.twinsite.storage.segment;
+
+import io.twinsite.files.Directories;
+import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Keeps segment files in a directory of the file system. */
+public final class SegmentDirectory implements SegmentDisk {
+    private final Path directory;
+
+    /** Creates {@code directory} if it is absent. */
+    public SegmentDirectory(Path directory) {
+        this.directory = directory.toAbsolutePath();
+        try {
+            Directories.createDirectories(this.directory);
+        } catch (IOException exception) {
+            throw new StorageException("cannot open segments: directory=" + directory, exception);
+        }
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (var paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public SegmentFile openSegmentFile(String name) throws IOException {
+        Path path = directory.resolve(name);
+        if (!Files.exists(path)) {
+            DiskFull.retryWrite(EngineClock.SYSTEM, () -> Files.createFile(path));
+        }
+        return new OpenFile(FileChannel.open(path, StandardOpenOption.WRITE));
+    }
+
+    @Override
+    public SegmentMapping mapFile(String name) throws IOException {
+        return FileMapping.mapFile(directory.resolve(name));
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.delete(directory.resolve(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        Directories.syncDirectory(directory);
+    }
+
+    @Override
+    public String describeFile(String name) {
+        return directory.resolve(name).toString();
+    }
+
+    private record OpenFile(FileChannel channel) implements SegmentFile {
+        @Override
+        public long getSizeBytes() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void writeBytes(long position, ByteBuffer buffer) throws IOException {
+            long basePosition = position - buffer.position();
+            while (buffer.hasRemaining()) {
+                DiskFull.retryWrite(EngineClock.SYSTEM, () -> channel.write(buffer, basePosition + buffer.position()));
+            }
+        }
+
+        @Override
+        public void syncData() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void truncateTo(long sizeBytes) throws IOException {
+            channel.truncate(sizeBytes);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.twinsite.storage.wal;
+
+import java.io.IOException;
+
+/**
+ * Reads the log's commits in a cycle, and has a damaged segment retired while the running node still knows its
+ * contents. One thread may use it, beside the writer and the shards.
+ */
+public final class WalScrubber {
+    private static final int SECTORS_PER_STEP = 512;
+
+    private final SegmentSet segments;
+    private int segmentNumber;
+    private int nextSector;
+
+    WalScrubber(SegmentSet segments) {
+        this.segments = segments;
+    }
+
+    /** Verifies up to 256 KiB. */
+    public void verifyNextRange() {
+        WalSegment segment = segments.findSegment(segmentNumber);
+        if (segment == null) {
+            segmentNumber = 0;
+            return;
+        }
+        int firstSector = segment.getNumber() == segmentNumber ? nextSector : 0;
+        int sectorCount = Math.min(SECTORS_PER_STEP, segment.getEndSector() - firstSector);
+        // A segment that was retired during the read has a closed or recycled file.
+        if (!isIntact(segment, firstSector, sectorCount) && segment.equals(segments.findSegment(segment.getNumber()))) {
+            segments.recordDamage(segment.getNumber());
+        }
+        boolean isAtEnd = sectorCount < SECTORS_PER_STEP;
+        segmentNumber = segment.getNumber() + (isAtEnd ? 1 : 0);
+        nextSector = isAtEnd ? 0 : firstSector + sectorCount;
+    }
+
+    private static boolean isIntact(WalSegment segment, int firstSector, int sectorCount) {
+        try {
+            return segment.readSectors(firstSector, sectorCount).stream()
+                    .allMatch(sector -> sector.isIntact(segment.getNumber()));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

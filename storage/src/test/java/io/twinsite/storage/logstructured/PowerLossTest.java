@@ -1,0 +1,96 @@
+package io.twinsite.storage.logstructured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.PartitionModel;
+import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.memory.EngineDisks;
+import io.twinsite.storage.memory.EventLoop;
+import io.twinsite.storage.memory.MemoryEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Crashes the engine in the middle of flushes and compactions, and compares each recovered partition with a model. */
+class PowerLossTest {
+    private static final int PARTITION_COUNT = 3;
+    private static final int BOOT_COUNT = 8;
+    private static final int SEGMENT_BYTES = 2 << 10;
+
+    private final List<PartitionModel> models = new ArrayList<>();
+    /** Per partition, its state at each applied index that a crash may leave. */
+    private final List<TreeMap<Long, PartitionModel>> histories = new ArrayList<>();
+
+    private EngineDisks disks = EngineDisks.createEmpty();
+    private EventLoop loop;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 60);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void recoversEveryPartitionAtOrAfterItsDurableIndex(long seed) {
+        loop = new EventLoop(seed);
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            histories.add(new TreeMap<>(Map.of(0L, new PartitionModel())));
+        }
+
+        for (int boot = 0; boot < BOOT_COUNT; boot++) {
+            var options = EngineOptions.createDefault(PARTITION_COUNT, loop.pickElement(List.of(1, 2, 3)))
+                    .withFlushPolicy(8 << 10, Duration.ofMillis(loop.pickElement(List.of(2, 50, 500))));
+            try (var engine = new LogStructuredEngine(new MemoryEnvironment(loop, disks), options, SEGMENT_BYTES)) {
+                List<PartitionStorage> partitions = IntStream.range(0, PARTITION_COUNT)
+                        .mapToObj(partition -> engine.getShard(partition % options.shardCount())
+                                .getPartition(partition))
+                        .toList();
+                assertRecovered(partitions);
+                runUntilCrash(engine, options.shardCount(), partitions);
+            }
+        }
+
+        assertThat(histories)
+                .allSatisfy(history -> assertThat(history.firstKey()).isPositive());
+    }
+
+    private void assertRecovered(List<PartitionStorage> partitions) {
+        models.clear();
+        for (PartitionStorage storage : partitions) {
+            TreeMap<Long, PartitionModel> history = histories.get(models.size());
+            assertThat(history).containsKey(storage.getAppliedIndex());
+            history.tailMap(storage.getAppliedIndex(), false).clear();
+            models.add(history.get(storage.getAppliedIndex()).copyModel());
+            models.getLast().assertMatches(storage);
+        }
+    }
+
+    private void runUntilCrash(StorageEngine engine, int shardCount, List<PartitionStorage> partitions) {
+        int stepCount = loop.getRandom().nextInt(100, 600);
+        for (int step = 0; step < stepCount; step++) {
+            loop.scheduleAfter(Duration.ofMillis(step).toNanos(), () -> {
+                // Uneven load makes the shards flush at different times.
+                int partition = loop.drawBoolean(0.7) ? 0 : loop.getRandom().nextInt(PARTITION_COUNT);
+                engine.getShard(partition % shardCount).tick(loop.getNowNanos(), _ -> {});
+                applyEntry(partition, partitions.get(partition));
+            });
+        }
+        loop.scheduleAfter(
+                Duration.ofMillis(stepCount).toNanos(), () -> disks = disks.copyAfterPowerLoss(loop.getRandom()));
+        loop.runFor(Duration.ofMillis(stepCount));
+    }
+
+    private void applyEntry(int partition, PartitionStorage storage) {
+        PartitionModel model = models.get(partition);
+        model.applyEntries(storage, loop.getRandom(), 1);
+        histories.get(partition).put(model.getAppliedIndex(), model.copyModel());
+        histories.get(partition).headMap(storage.getDurableIndex()).clear();
+    }
+}
