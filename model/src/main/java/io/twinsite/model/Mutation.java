@@ -105,6 +105,11 @@ public record Mutation(
         return new Mutation(sequence, omittedKind, key, version, vector, Content.EMPTY, createdMillis);
     }
 
+    /** Returns whether this is a dictionary that is sent ahead of the log. */
+    public boolean isSessionDictionary() {
+        return sequence == NO_SEQUENCE && kind == Kind.DICTIONARY;
+    }
+
     public Mutation withContent(Content newContent) {
         return new Mutation(sequence, kind, key, version, vector, newContent, createdMillis);
     }

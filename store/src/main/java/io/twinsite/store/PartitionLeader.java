@@ -22,6 +22,7 @@ import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
 import io.twinsite.store.recovery.MergeState;
+import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.recovery.StreamIdentity;
 import io.twinsite.store.replication.InboundStream;
 import io.twinsite.store.replication.MutationResolver;
@@ -53,6 +54,7 @@ final class PartitionLeader {
     private final Replies replies;
     private final LockManager locks;
     private final MergeState merge;
+    private final StaleReadGuard staleReadGuard;
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
     private final InboundStream inboundStream;
@@ -69,6 +71,7 @@ final class PartitionLeader {
         var localWriter = new LocalWriter(state, documents, clock, conflicts, new BodyEncoder(context, dictionaries));
         var identity = new StreamIdentity(state);
         merge = new MergeState(state);
+        staleReadGuard = new StaleReadGuard(state, merge, this::submit);
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(
                 new LockServices(state, replies, clock, documents, localWriter, resolver::resolveMutation));
@@ -76,9 +79,10 @@ final class PartitionLeader {
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
         var firstHandshake = new FirstHandshake(state);
-        inboundStream =
-                new InboundStream(state, documents, resolver, locks, mergeCoordinator, dictionaries, firstHandshake);
-        outboundStream = new OutboundStream(state, identity, mergeCoordinator, dictionaries, firstHandshake);
+        inboundStream = new InboundStream(
+                state, documents, resolver, locks, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
+        outboundStream =
+                new OutboundStream(state, identity, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
         context.getBacklogBudget().addLeader(committed.getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
         schedulePurges();
     }
@@ -109,6 +113,9 @@ final class PartitionLeader {
             callback.accept(refusal);
             return;
         }
+        if (staleReadGuard.interceptRequest(request, callback)) {
+            return;
+        }
         state.limitEntrySize();
         switch (request) {
             case Request.Write write -> locks.submitWrite(write, callback);
@@ -124,6 +131,7 @@ final class PartitionLeader {
         context.getBacklogBudget().removeLeader(state.getCommitted().getPartition());
         state.close();
         locks.close();
+        staleReadGuard.close();
         conflictPurger.close();
     }
 

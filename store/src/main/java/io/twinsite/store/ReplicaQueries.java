@@ -126,6 +126,11 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     @Override
+    public long getConflictLogLossMillis() {
+        return state.getHeader().getValue(HeaderField.HISTORY_LOSS_MILLIS);
+    }
+
+    @Override
     public PartitionStatus getStatus() {
         return new PartitionStatus(
                 header.getValue(HeaderField.DOCUMENT_COUNT),

@@ -70,4 +70,14 @@ public final class PartitionChangeSource implements ChangeSource {
     public long getClockMillis() {
         return stream.getClockMillis();
     }
+
+    @Override
+    public List<Mutation> listSessionDictionaries() {
+        return stream.listSessionDictionaries();
+    }
+
+    @Override
+    public void recordContact() {
+        stream.recordContact();
+    }
 }

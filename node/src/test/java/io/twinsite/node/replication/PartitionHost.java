@@ -52,6 +52,8 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     /** The acknowledged writes that this site's disks have not forgotten. */
     final List<AcknowledgedWrite> survivingWrites = new ArrayList<>();
 
+    final List<ConflictRecord> conflictsBeforeRestores = new ArrayList<>();
+
     long clockOffsetNanos;
     boolean linkStalled;
 
@@ -64,6 +66,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     private Partition partition;
     private Replicator replicator;
     private long recoveryEpoch;
+    private boolean hasGroupRestarted;
     private long recordedSequence;
 
     /** A null {@code body} means a delete. */
@@ -111,6 +114,11 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     @Override
     public long getRecoveryEpoch() {
         return recoveryEpoch;
+    }
+
+    @Override
+    public long getMillisSinceFirstLeader() {
+        return hasGroupRestarted ? 0 : Long.MAX_VALUE;
     }
 
     Partition getPartition() {
@@ -195,6 +203,12 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     }
 
     void restoreBackup(Backup backup) {
+        conflictsBeforeRestores.addAll(listConflicts());
+        hasGroupRestarted = true;
+        startLeadership(backup);
+    }
+
+    private void startLeadership(Backup backup) {
         partition.onLeadershipLost();
         completeReads(false);
         proposals.clear();
@@ -209,7 +223,8 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     /** Starts a new leadership, in which a random prefix of the uncommitted entries survives. */
     void failOver() {
         commitProposals(pair.random.nextInt(proposals.size() + 1));
-        restoreBackup(createBackup());
+        hasGroupRestarted = false;
+        startLeadership(createBackup());
     }
 
     void forceRecovery() {

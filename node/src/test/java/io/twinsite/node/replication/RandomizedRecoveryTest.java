@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
 import io.twinsite.model.StreamOffer;
+import io.twinsite.model.Version;
 import io.twinsite.node.replication.PartitionHost.AcknowledgedWrite;
 import io.twinsite.node.replication.PartitionHost.Backup;
 import io.twinsite.replicator.api.ReplicatorSettings;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,7 +123,8 @@ class RandomizedRecoveryTest {
                     .isEqualTo(documents.size());
             assertThat(host.survivingWrites)
                     .allMatch(write ->
-                            isCurrentOrReplaced(write, documents.get(write.key().toString())));
+                            isCurrentOrReplaced(write, documents.get(write.key().toString()))
+                                    || isRecordedAsLostToPurge(write));
             assertThat(host.listConflicts())
                     .hasSize((int) host.getStatus().conflictCount())
                     .allSatisfy(this::verifyConflict);
@@ -134,6 +137,16 @@ class RandomizedRecoveryTest {
                         .anyMatch(other -> other.body() == null
                                 && other.key().equals(write.key())
                                 && !write.version().isNewerThan(other.version()));
+    }
+
+    // A later disaster may erase the record, so the records that any leadership held count.
+    private boolean isRecordedAsLostToPurge(AcknowledgedWrite write) {
+        return Stream.of(pair.east, pair.west)
+                .flatMap(host -> Stream.concat(host.listConflicts().stream(), host.conflictsBeforeRestores.stream()))
+                .anyMatch(conflict -> conflict.key().equals(write.key())
+                        && !write.version().isNewerThan(conflict.loserVersion())
+                        && conflict.reason() == ConflictRecord.Reason.RECOVERY
+                        && conflict.winnerVersion().equals(Version.NONE));
     }
 
     private void verifyConflict(ConflictRecord conflict) {

@@ -21,6 +21,14 @@ public interface ChangeSource {
      */
     void verifyPosition(StreamPosition position, Consumer<Boolean> callback);
 
+    /** Returns the dictionaries that must precede the entries of the session that was verified last. */
+    default List<Mutation> listSessionDictionaries() {
+        return List.of();
+    }
+
+    /** Called several times a second while the stream has a session on a working link, even if it is paused. */
+    default void recordContact() {}
+
     StreamControls getControls();
 
     /** Returns the highest sequence that the log no longer holds, or 0. */

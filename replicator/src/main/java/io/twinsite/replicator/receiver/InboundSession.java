@@ -55,7 +55,9 @@ final class InboundSession {
         }
         for (int index = 0; index < mutations.size(); index++) {
             Mutation mutation = mutations.get(index);
-            if (mutation.sequence() <= receivedSequence) {
+            if (mutation.isSessionDictionary()) {
+                target.applyEntry(mutation);
+            } else if (mutation.sequence() <= receivedSequence) {
                 resolver.countDuplicate();
             } else {
                 resolver.resolveMutation(target, mutation);

@@ -36,6 +36,7 @@ final class OutboundSession {
     private final long streamId;
     private final ArrayDeque<SentBatch> unacknowledgedBatches = new ArrayDeque<>();
     private final ArrayDeque<Long> requestedBodies = new ArrayDeque<>();
+    private final ArrayDeque<Mutation> unsentDictionaries = new ArrayDeque<>();
     private boolean streaming;
     private long sentSequence;
     private long unelidedSequence;
@@ -65,6 +66,7 @@ final class OutboundSession {
 
     void startStreaming(long checkpoint) {
         streaming = true;
+        unsentDictionaries.addAll(source.listSessionDictionaries());
         sentSequence = checkpoint;
         highestSentSequence = checkpoint;
     }
@@ -132,11 +134,23 @@ final class OutboundSession {
             sendFragment(fragmentedMessage);
             return 0;
         }
+        if (sendDictionary()) {
+            return 0;
+        }
         if (context.drainMonitor.isEliding() && getNextSequence() > unelidedSequence) {
             return continueRange();
         }
         rangeReader = null;
         return sendNextBatch();
+    }
+
+    /** Sends the next dictionary that the target lacks, and returns whether there was one. */
+    private boolean sendDictionary() {
+        Mutation dictionary = unsentDictionaries.poll();
+        if (dictionary != null) {
+            sendMessage(new Message.Batch(partition, List.of(dictionary)), dictionary.getSizeBytes());
+        }
+        return dictionary != null;
     }
 
     private int sendNextBatch() {
@@ -167,6 +181,9 @@ final class OutboundSession {
      * number. A large page counts as several reads, because it may end with an entry that was not requested.
      */
     int sendBodies(int maxReadCount) {
+        if (sendDictionary()) {
+            return 1;
+        }
         var mutations = new ArrayList<Mutation>();
         List<Mutation> page = List.of();
         int readCount = 0;

@@ -190,6 +190,7 @@ public final class Sender {
         for (int partition = 0; partition < streams.length; partition++) {
             StreamSender stream = streams[partition];
             if (stream != null) {
+                stream.reportContact(lastTickNanos);
                 activePartitions.set(partition);
                 siteBytesPerSecond = Math.max(
                         siteBytesPerSecond, stream.getSource().getControls().siteBytesPerSecond());

@@ -81,6 +81,12 @@ final class StreamSender {
         }
     }
 
+    void reportContact(long nowNanos) {
+        if (session != null && session.isStreaming() && !session.link.isStalled(nowNanos)) {
+            source.recordContact();
+        }
+    }
+
     void scheduleSession() {
         if (session != null) {
             session.queue.scheduleSession(session);

@@ -1,6 +1,7 @@
 package io.twinsite.simulation.check;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;
@@ -49,7 +50,7 @@ final class WriteOutcomes implements Invariant {
         }
         for (var group : cluster.getGroups()) {
             cluster.findLeader(group).orElseThrow().listConflicts().stream()
-                    .filter(conflict -> conflict.loserVersion().site() == group.site())
+                    .filter(conflict -> conflict.reason() == ConflictRecord.Reason.LOCK_HOLDER)
                     .forEach(conflict -> addOutcome(outcomesByBody, conflict.loserContent(), Outcome.LOST_TO_HOLDER));
         }
         putsByBody.forEach((body, operation) -> {

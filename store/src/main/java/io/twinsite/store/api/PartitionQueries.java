@@ -52,4 +52,7 @@ public interface PartitionQueries {
     ScanPage scanDocuments(long position, int limit);
 
     PartitionStatus getStatus();
+
+    /** Returns the wall time at which the partition last found that it went backward and may have lost conflict records, or 0. */
+    long getConflictLogLossMillis();
 }

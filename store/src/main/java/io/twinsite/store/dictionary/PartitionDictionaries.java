@@ -2,6 +2,7 @@ package io.twinsite.store.dictionary;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -23,7 +24,7 @@ import java.util.Optional;
  * A leader's record of the dictionaries that its partition stores, and of those that the other site holds.
  *
  * <p>Invariant: no site stores a body before its dictionary, even after it was restored or wiped. A body crosses the link
- * compressed only if the target listed the dictionary in the handshake, or receives it earlier in the stream.
+ * compressed only if the target listed the dictionary in the handshake, or receives it earlier in the session.
  */
 public final class PartitionDictionaries {
     private static final byte[] ID_LIST_KEY = {0};
@@ -36,6 +37,7 @@ public final class PartitionDictionaries {
     private final Map<Long, Long> targetSequences = new HashMap<>();
 
     private long targetCheckpoint = NO_HANDSHAKE;
+    private List<Long> sessionDictionaryIds = List.of();
 
     public PartitionDictionaries(LeaderState state) {
         this.state = state;
@@ -60,7 +62,30 @@ public final class PartitionDictionaries {
         targetCheckpoint = position.checkpoint();
         targetSequences.values().removeIf(sequence -> sequence <= targetCheckpoint);
         position.dictionaryIds().forEach(id -> targetSequences.put(id, 0L));
+        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+            sessionDictionaryIds = storedIds.stream()
+                    .filter(id -> !position.dictionaryIds().contains(id))
+                    .toList();
+            sessionDictionaryIds.forEach(id -> targetSequences.put(id, Mutation.NO_SEQUENCE));
+        }
         storedIds.forEach(this::streamDictionaryIfMissing);
+    }
+
+    /**
+     * Returns the dictionaries that the target lacked at the last handshake. They precede the backlog, because a range of
+     * rule 9 travels in one message, and only its compressed size is bounded.
+     */
+    public List<Mutation> listSessionDictionaries() {
+        return sessionDictionaryIds.stream()
+                .map(id -> new Mutation(
+                        Mutation.NO_SEQUENCE,
+                        Mutation.Kind.DICTIONARY,
+                        ENTRY_KEY,
+                        Version.NONE,
+                        VersionVector.EMPTY,
+                        loadContent(id),
+                        0))
+                .toList();
     }
 
     /** Decompresses the bodies whose dictionary the target will lack, and ends the list when it reaches {@code maxBytes}. */
@@ -114,11 +139,15 @@ public final class PartitionDictionaries {
 
     private void streamDictionaryIfMissing(long id) {
         if (!targetSequences.containsKey(id)) {
-            var content =
-                    Content.ofRaw(0, state.getBodyDecoder().loadDictionary(id).getBytes());
-            state.appendMutation(Mutation.Kind.DICTIONARY, ENTRY_KEY, Version.NONE, VersionVector.EMPTY, content);
+
+            state.appendMutation(
+                    Mutation.Kind.DICTIONARY, ENTRY_KEY, Version.NONE, VersionVector.EMPTY, loadContent(id));
             targetSequences.put(id, state.getValue(HeaderField.LAST_SEQUENCE));
         }
+    }
+
+    private Content loadContent(long id) {
+        return Content.ofRaw(0, state.getBodyDecoder().loadDictionary(id).getBytes());
     }
 
     // An earlier leader's entry in the backlog counts too, unless the target will ignore it as a duplicate.

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderState {
     /** The approximate heap that an unanswered request retains besides its body. */
-    static final int REQUEST_OVERHEAD_BYTES = 1024;
+    public static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
 

@@ -1,5 +1,6 @@
 package io.twinsite.store.recovery;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
@@ -34,6 +35,7 @@ public final class MergeCoordinator {
     private final DocumentWriter documents;
     private final LockManager locks;
     private final DocumentScan scan;
+    private final DisplacedVersions displacedVersions;
     private final BatchTask task;
     private Barrier barrier;
     private boolean isPollScheduled;
@@ -46,6 +48,7 @@ public final class MergeCoordinator {
         this.documents = documents;
         this.locks = locks;
         this.scan = new DocumentScan(state);
+        this.displacedVersions = new DisplacedVersions(state, merge);
         this.task = new BatchTask(state, this::runBatch);
         this.barrier = new Barrier(state, () -> true);
         if (merge.isMerging()) {
@@ -55,6 +58,7 @@ public final class MergeCoordinator {
 
     /** Takes a stream ID above {@code knownStreamId} and starts a merge. A partition that lost everything is rebuilt. */
     public void startRecovery(long knownStreamId) {
+        setVersion2Value(HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
         boolean isEmpty = FirstHandshake.isAwaited(state)
                 || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0 && !merge.isMerging());
         requestMerge(
@@ -78,8 +82,9 @@ public final class MergeCoordinator {
 
     /** Restarts the merge, or joins one, because the other side has a new stream ID. */
     public void onPeerStreamReplaced() {
-        state.setValue(HeaderField.PEER_STREAM_REPLACED, 1);
-        if (!merge.isMerging() || merge.hasRecoveryState(RecoveryState.ASSISTING)) {
+        boolean isIntactSide = !merge.isMerging() || merge.isIntactSide();
+        merge.markPeerStreamReplaced(isIntactSide);
+        if (isIntactSide) {
             merge.setRecoveryState(RecoveryState.ASSISTING);
             resetSteps();
             return;
@@ -132,7 +137,8 @@ public final class MergeCoordinator {
     private void handleApplied() {
         if (merge.getSendStep() == MergeStep.SENT) {
             merge.setSendStep(MergeStep.DONE);
-            task.start();
+            // The other side's queued writes may still displace versions.
+            continueAfterDrain();
         }
     }
 
@@ -144,6 +150,15 @@ public final class MergeCoordinator {
     }
 
     private void requestMerge(long knownStreamId, RecoveryState recoveryState) {
+        long earlierTimestamp = merge.isMerging() && !merge.isIntactSide()
+                ? state.getValue(HeaderField.RETAINED_TIMESTAMP)
+                : Long.MAX_VALUE;
+        setVersion2Value(
+                HeaderField.RETAINED_TIMESTAMP,
+                Math.min(earlierTimestamp, identity.computeRetainedTimestamp(knownStreamId)));
+        if (merge.isPeerStreamReplaced()) {
+            merge.markPeerStreamReplaced(false);
+        }
         identity.replaceStream(knownStreamId);
         raiseVerdictFloors();
         state.getContext().countEvent(StoreCounter.STREAMS_REPLACED);
@@ -159,6 +174,10 @@ public final class MergeCoordinator {
                 context.getWallNanos() + context.getSettings().clockSkewBound().toNanos();
         state.raiseValue(HeaderField.INBOUND_VERDICT_FLOOR, timestamp);
         state.raiseValue(HeaderField.LOCAL_VERDICT_FLOOR, timestamp);
+    }
+
+    private void setVersion2Value(HeaderField field, long value) {
+        state.setValue(field, state.getContext().getClusterVersion().isActive(ClusterVersion.V2) ? value : 0);
     }
 
     private void resetSteps() {
@@ -184,14 +203,21 @@ public final class MergeCoordinator {
         task.start();
     }
 
+    // A write that waited behind a lock until the copy began would get no verdict. A rebuild grants no new lock.
+    private boolean isRebuildBlockedByLocks() {
+        return merge.isRebuilding()
+                && state.getValue(HeaderField.MERGE_REQUEST_PENDING) != 0
+                && state.getValue(HeaderField.LOCK_COUNT) + state.getValue(HeaderField.DEFERRED_COUNT) > 0;
+    }
+
     private boolean runBatch(BackgroundQueue queue) {
-        if (!barrier.pollPassed()) {
+        if (!barrier.pollPassed() || isRebuildBlockedByLocks()) {
             schedulePoll();
             return false;
         }
         if (state.getValue(HeaderField.MERGE_REQUEST_PENDING) != 0) {
             state.setValue(HeaderField.MERGE_REQUEST_PENDING, 0);
-            boolean isMutual = state.getValue(HeaderField.PEER_STREAM_REPLACED) != 0;
+            boolean isMutual = merge.isPeerStreamReplaced();
             MergeControl.appendStep(state, isMutual ? MergeControl.MUTUAL_REQUEST : MergeControl.REQUEST);
         }
         if (merge.getReceiveStep() == MergeStep.DRAINING) {
@@ -235,6 +261,9 @@ public final class MergeCoordinator {
 
     /** Ends the merge, after a rebuild has removed what the other side did not send. Returns whether work remains. */
     private boolean finishMerge(BackgroundQueue queue) {
+        if (merge.isPeerStreamReplaced() && displacedVersions.removeRows(queue)) {
+            return true;
+        }
         long copyStart = state.getValue(HeaderField.COPY_START_CHANGE);
         boolean hasMore = merge.isRebuilding()
                 && copyStart > 0
@@ -244,6 +273,11 @@ public final class MergeCoordinator {
                     }
                 });
         if (!hasMore) {
+            if (merge.isRebuilding() && copyStart == 0) {
+                // A node that started empty may have learned the cluster version only after the merge began.
+                setVersion2Value(
+                        HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
+            }
             merge.setRecoveryState(RecoveryState.NONE);
             state.setValue(HeaderField.PEER_STREAM_REPLACED, 0);
         }

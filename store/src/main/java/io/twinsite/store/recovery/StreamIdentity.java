@@ -2,6 +2,7 @@ package io.twinsite.store.recovery;
 
 import static io.twinsite.model.StreamOffer.getGeneration;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.store.proposal.LeaderState;
@@ -29,6 +30,16 @@ public final class StreamIdentity {
         this.branchId = createIdAfter(state.getValue(HeaderField.BRANCH_ID));
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
+            // A queued write lands with its arrival time, so with a queue the previous, lower value stays.
+            if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
+                    && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+                // A hybrid clock that is ahead of the wall clock may have been lowered in the forgotten history.
+                state.setValueLazily(
+                        HeaderField.BRANCH_END_TIMESTAMP,
+                        Math.min(
+                                state.getValue(HeaderField.HYBRID_CLOCK),
+                                state.getContext().getWallNanos()));
+            }
         }
     }
 
@@ -88,6 +99,17 @@ public final class StreamIdentity {
         if (state.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
             state.setValue(HeaderField.BRANCH_ID, branchId ^ 1);
         }
+    }
+
+    /** Returns a timestamp up to which this history holds every write that this site has sent. */
+    long computeRetainedTimestamp(long knownStreamId) {
+        if (knownStreamId > state.getValue(HeaderField.OUTBOUND_STREAM_ID)) {
+            // The forgotten stream may have started from an older copy than this one.
+            return 0;
+        }
+        return isTargetVerified()
+                ? state.getValue(HeaderField.HYBRID_CLOCK)
+                : state.getValue(HeaderField.BRANCH_END_TIMESTAMP);
     }
 
     /** Takes a stream ID above both the present one and {@code knownStreamId}, which fences them at the target. */

@@ -15,6 +15,7 @@ import io.twinsite.store.lock.LockManager;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
+import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.state.HeaderField;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ public final class InboundStream {
     private final LockManager locks;
     private final MergeCoordinator mergeCoordinator;
     private final PartitionDictionaries dictionaries;
+    private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
 
@@ -51,6 +53,7 @@ public final class InboundStream {
             MutationResolver resolver,
             LockManager locks,
             MergeCoordinator mergeCoordinator,
+            StaleReadGuard staleReadGuard,
             PartitionDictionaries dictionaries,
             FirstHandshake firstHandshake) {
         this.state = state;
@@ -59,6 +62,7 @@ public final class InboundStream {
         this.locks = locks;
         this.mergeCoordinator = mergeCoordinator;
         this.dictionaries = dictionaries;
+        this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
     }
 
@@ -67,6 +71,7 @@ public final class InboundStream {
         state.getLog().requestReadIndex(isConfirmed -> {
             if (isConfirmed && !state.isClosed()) {
                 acceptOffer(offer);
+                staleReadGuard.onInboundHandshake();
                 var position = new StreamPosition(
                         state.getValue(HeaderField.INBOUND_STREAM_ID),
                         state.getValue(HeaderField.INBOUND_BRANCH_ID),
@@ -147,6 +152,10 @@ public final class InboundStream {
 
     /** Resolves or defers a mutation on which the replicator makes no decision, such as a purge marker. */
     public void applyMutation(Mutation mutation) {
+        if (mutation.isSessionDictionary()) {
+            dictionaries.receiveDictionary(mutation);
+            return;
+        }
         if (isReplayed(mutation)) {
             return;
         }
@@ -191,6 +200,7 @@ public final class InboundStream {
     }
 
     private void advanceCheckpoint(Mutation mutation) {
+        resolver.registerArrival(mutation);
         state.setValue(HeaderField.CHECKPOINT, mutation.sequence());
         state.setValue(HeaderField.INBOUND_BRANCH_ID, sourceBranchId);
         state.setValue(HeaderField.RECEIVED_STREAM_ID, state.getValue(HeaderField.INBOUND_STREAM_ID));

@@ -9,6 +9,7 @@ import io.twinsite.store.proposal.CommitListener;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
+import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.recovery.StreamIdentity;
 import io.twinsite.store.state.HeaderField;
 import java.time.Duration;
@@ -25,6 +26,7 @@ public final class OutboundStream {
     private final StreamIdentity identity;
     private final MergeCoordinator mergeCoordinator;
     private final PartitionDictionaries dictionaries;
+    private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
     private StreamControls controls;
     private boolean isTrimTimerRunning;
@@ -33,6 +35,7 @@ public final class OutboundStream {
             LeaderState state,
             StreamIdentity identity,
             MergeCoordinator mergeCoordinator,
+            StaleReadGuard staleReadGuard,
             PartitionDictionaries dictionaries,
             FirstHandshake firstHandshake) {
         this.state = state;
@@ -40,6 +43,7 @@ public final class OutboundStream {
         this.identity = identity;
         this.mergeCoordinator = mergeCoordinator;
         this.dictionaries = dictionaries;
+        this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
         this.controls = new StreamControls(
                 state.getValue(HeaderField.STREAM_PAUSED) != 0, state.getValue(HeaderField.BANDWIDTH_LIMIT));
@@ -65,6 +69,7 @@ public final class OutboundStream {
     }
 
     private void completeHandshake(StreamPosition position, Consumer<Boolean> callback) {
+        staleReadGuard.onOutboundHandshake();
         boolean canResume = position.streamId() == state.getValue(HeaderField.OUTBOUND_STREAM_ID)
                 && position.checkpoint() >= state.getValue(HeaderField.TRIMMED_SEQUENCE);
         if (canResume) {
@@ -81,6 +86,16 @@ public final class OutboundStream {
             state.addCommitListener(listener);
         }
         return isRebuilding;
+    }
+
+    /** Signals that the stream has a session on a working link. */
+    public void recordContact() {
+        staleReadGuard.recordContact();
+    }
+
+    /** Returns the dictionaries that must precede the entries of the session that was verified last. */
+    public List<Mutation> listSessionDictionaries() {
+        return dictionaries.listSessionDictionaries();
     }
 
     public StreamControls getControls() {

@@ -103,7 +103,7 @@ class BodyCompressionTest {
     }
 
     @Test
-    void sendsRawBodiesUntilWipedTargetHasDictionaryAgain() {
+    void sendsDictionaryAheadOfBacklogToWipedTarget() {
         long lastSequence = east.getStatus().lastSequence();
         var stream = east.getPartition().getOutboundStream();
         stream.verifyPosition(new StreamPosition(0, StreamPosition.NO_BRANCH, 0), _ -> {});
@@ -113,10 +113,9 @@ class BodyCompressionTest {
         east.putDocument(KEY, lastBody);
 
         var mutations = stream.readMutations(lastSequence, Integer.MAX_VALUE);
-        assertThat(mutations)
-                .extracting(Mutation::kind)
-                .containsExactly(Mutation.Kind.PUT, Mutation.Kind.DICTIONARY, Mutation.Kind.PUT);
-        assertThat(Requests.toText(mutations.getFirst().content())).isEqualTo(lastBody);
+        assertThat(mutations).extracting(Mutation::kind).containsExactly(Mutation.Kind.PUT, Mutation.Kind.PUT);
+        assertThat(stream.listSessionDictionaries()).singleElement().matches(Mutation::isSessionDictionary);
+        assertThat(mutations.getFirst().content().encoding()).isEqualTo(BodyCompressor.ENCODING);
         assertThat(mutations.getLast().content().encoding()).isEqualTo(BodyCompressor.ENCODING);
     }
 

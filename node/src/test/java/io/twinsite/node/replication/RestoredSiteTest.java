@@ -1,0 +1,174 @@
+package io.twinsite.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Key;
+import io.twinsite.node.replication.PartitionHost.Backup;
+import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.store.api.Condition;
+import io.twinsite.store.api.Request;
+import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** East is restored from a backup. */
+class RestoredSiteTest {
+    private static final Request READ = new Request.Get(Key.of("pallet"), true);
+
+    private final PartitionPair pair = new PartitionPair(1, PartitionPair.STORE_SETTINGS, ReplicatorSettings.DEFAULTS);
+    private final PartitionHost restored = pair.east;
+    private final PartitionHost intact = pair.west;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsOnlyTheForgottenVersionThatNewWritesReplace(boolean isOwnWriteForgotten) {
+        restored.writeDocument("retained-east", "old");
+        intact.writeDocument("retained-west", "old");
+        restoreWithLinkCut(isOwnWriteForgotten);
+
+        for (String key : List.of("pallet", "retained-east", "retained-west", "created")) {
+            restored.writeDocument(key, "first");
+            restored.writeDocument(key, "second");
+        }
+        pair.waitUntilConverged();
+
+        assertThat(intact.readDocuments().get("pallet").body()).isEqualTo("second");
+        assertThat(describeConflicts()).containsExactly("RECOVERY forgotten");
+        assertThat(restored.getQueries().getConflictLogLossMillis()).isPositive();
+        assertThat(intact.getQueries().getConflictLogLossMillis()).isZero();
+    }
+
+    @Test
+    void recordsForgottenVersionThatQueuedWriteReplacesAfterFailover() {
+        restoreWithLinkCut(true);
+        intact.lockDocument("pallet", Duration.ofSeconds(10));
+        restored.writeDocument("pallet", "new");
+
+        pair.setLinkStalled(false);
+        pair.advanceTime(Duration.ofSeconds(3));
+        intact.failOver();
+        restored.failOver();
+        pair.waitUntilConverged();
+
+        assertThat(describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    @Test
+    void recordsUnsentLoserOnceAsOrdinaryConflict() {
+        restoreWithLinkCut(false);
+        intact.writeDocument("pallet", "unsent");
+        pair.advanceTime(Duration.ofSeconds(1));
+
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertThat(describeConflicts()).containsExactly("OTHER_SITE unsent");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverReadsOldDocumentWithLinkUp(boolean isOwnWriteForgotten) {
+        restoreWithLinkCut(isOwnWriteForgotten);
+        pair.setLinkStalled(false);
+
+        var answers = new ArrayList<String>();
+        for (int index = 0; index < 250; index++) {
+            restored.getPartition().submit(READ, response -> answers.add(describeResponse(response)));
+            pair.advanceTime(Duration.ofMillis(20));
+        }
+
+        assertThat(answers).hasSize(250).containsOnly("OVERLOADED", "forgotten").endsWith("forgotten");
+    }
+
+    @Test
+    void waitsOneSecondForHandshakeButNotWithUnconditionalWrites() {
+        restoreWithLinkCut(true);
+
+        List<String> readAnswers = submitAndAdvance(READ);
+        assertThat(submitAndAdvance(createDelete(Condition.NONE))).containsExactly("Written");
+        assertThat(readAnswers).isEmpty();
+
+        pair.advanceTime(Duration.ofMillis(700));
+        assertThat(readAnswers).containsExactly("old");
+    }
+
+    @Test
+    void refusesReadsAndConditionalWritesUntilLinkFails() {
+        restoreWithLinkCut(true);
+        intact.lockDocument("pallet", Duration.ofSeconds(30));
+        intact.writeDocument("pallet", "delays the merge");
+        pair.setLinkStalled(false);
+        pair.advanceTime(Duration.ofSeconds(3));
+        restored.failOver();
+        pair.advanceTime(Duration.ofSeconds(7));
+
+        assertThat(submitAndAdvance(READ)).containsExactly("OVERLOADED");
+        assertThat(submitAndAdvance(createDelete(Condition.EXISTS))).containsExactly("OVERLOADED");
+        assertThat(submitAndAdvance(createDelete(Condition.NONE))).containsExactly("Written");
+
+        pair.setLinkStalled(true);
+        pair.advanceTime(Duration.ofSeconds(7));
+        assertThat(submitAndAdvance(READ)).containsExactly("old");
+    }
+
+    @Test
+    void keepsPurgedDocumentDeletedIfBackupPredatesRebuildOfPeer() {
+        Backup backup = createBackup();
+        intact.writeDocument("pallet", null);
+        pair.advanceTime(Duration.ofSeconds(5));
+        intact.startRebuild();
+        pair.waitUntilConverged();
+
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(intact.readDocuments()).isEmpty();
+        assertThat(describeConflicts()).containsExactly("RECOVERY old");
+    }
+
+    private Backup createBackup() {
+        intact.writeDocument("pallet", "old");
+        pair.waitUntilConverged();
+        return restored.createBackup();
+    }
+
+    private void restoreWithLinkCut(boolean isOwnWriteForgotten) {
+        Backup backup = createBackup();
+        (isOwnWriteForgotten ? restored : intact).writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+    }
+
+    private List<String> submitAndAdvance(Request request) {
+        var answers = new ArrayList<String>();
+        restored.getPartition().submit(request, response -> answers.add(describeResponse(response)));
+        pair.advanceTime(Duration.ofMillis(200));
+        return answers;
+    }
+
+    private List<String> describeConflicts() {
+        return Stream.concat(restored.listConflicts().stream(), intact.listConflicts().stream())
+                .map(conflict -> conflict.reason() + " " + PartitionHost.decodeBody(conflict.loserContent()))
+                .toList();
+    }
+
+    private static Request createDelete(Condition condition) {
+        return new Request.Write(Key.of("other"), new Update.Delete(), condition);
+    }
+
+    private static String describeResponse(Response response) {
+        return switch (response) {
+            case Response.Found found ->
+                PartitionHost.decodeBody(found.document().content());
+            case Response.Failure failure -> failure.code().name();
+            default -> response.getClass().getSimpleName();
+        };
+    }
+}
