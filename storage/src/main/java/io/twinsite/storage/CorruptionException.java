@@ -1,7 +1,7 @@
 package io.twinsite.storage;
 
 /** Reports stored data that is damaged or missing. The node must set its data aside and rebuild from its peers. */
-public final class CorruptionException extends StorageException {
+public class CorruptionException extends StorageException {
     private static final long serialVersionUID = 1L;
 
     public CorruptionException(String message) {

@@ -4,6 +4,8 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's documents and tombstones. */
@@ -48,4 +50,27 @@ public interface DocumentTable {
      * @return false if the caller should read at once
      */
     boolean prefetchDocument(Key key, Runnable onLoaded);
+
+    /** Removes and returns a position at which a read, the scrub or compaction found a damaged record. */
+    default OptionalLong pollDamagedPosition() {
+        return OptionalLong.empty();
+    }
+
+    /** Returns what is intact of each document at {@code position}. Other reads throw {@link DamagedDocumentException}. */
+    default List<StoredDocument> inspectPosition(long position) {
+        return scanDocuments(position, 1, 1).documents().stream()
+                .filter(document -> ScanOrder.getPosition(document.key()) == position)
+                .map(document -> new StoredDocument(
+                        computeFingerprint(document.key()),
+                        document.metadata().hashCode(),
+                        document.key(),
+                        document.metadata(),
+                        document.content()))
+                .toList();
+    }
+
+    /** Returns the hash by which this replica tells {@code key} from the other keys at its position. */
+    default long computeFingerprint(Key key) {
+        return key.hashCode();
+    }
 }

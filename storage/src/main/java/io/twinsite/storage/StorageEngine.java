@@ -8,6 +8,10 @@ public interface StorageEngine extends AutoCloseable {
     /** Returns the approximate size of the engine's files. */
     long getDiskBytes();
 
+    default ScrubProgress getScrubProgress() {
+        return ScrubProgress.NOT_STARTED;
+    }
+
     /** Releases the files without flushing; Raft replays the rest. The shard threads must have stopped. */
     @Override
     void close();

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionIndex implements IndexView, BufferedComponent, AutoCloseable {
     private final SegmentTable segments;
     private final IndexJournal journal;
+    private final DamagedPositions damagedPositions = new DamagedPositions();
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<IndexSlice> discardedSlices = new ArrayList<>();
@@ -39,6 +40,15 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     public void recoverEntries(KeyValueReader store) {
         journal.recoverSlices(store, slices);
         segments.recoverLiveRecords(consumer -> forEachLocation(Arrays.asList(slices), consumer));
+    }
+
+    public DamagedPositions getDamagedPositions() {
+        return damagedPositions;
+    }
+
+    /** Returns whether an entry at {@code position} refers to the record at {@code location}. */
+    public synchronized boolean isRecordLive(long position, long location) {
+        return getSlice(position).findEntryByLocation(position, location) != null;
     }
 
     public synchronized @Nullable IndexEntry findEntry(long position, long fingerprint) {

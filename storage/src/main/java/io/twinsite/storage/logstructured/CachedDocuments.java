@@ -5,12 +5,14 @@ import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend.DocumentSnapshot;
 import io.twinsite.storage.engine.DocumentBackend.Documents;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +116,22 @@ final class CachedDocuments implements Documents {
     @Override
     public boolean prefetchDocument(Key key, Runnable onLoaded) {
         return findSlot(key) == MISS && backing.prefetchDocument(key, onLoaded);
+    }
+
+    @Override
+    public OptionalLong pollDamagedPosition() {
+        return backing.pollDamagedPosition();
+    }
+
+    @Override
+    public List<StoredDocument> inspectPosition(long position) {
+        writeBack(dirtyMask);
+        return backing.inspectPosition(position);
+    }
+
+    @Override
+    public long computeFingerprint(Key key) {
+        return backing.computeFingerprint(key);
     }
 
     @Override

@@ -4,40 +4,127 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.index.IndexEntry;
+import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.RecordCodec;
+import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the records that index entries refer to, on one shard's thread. */
+/** Reads the records that one partition's index entries refer to, and checks each against its entry. */
 final class DocumentReader {
+    private final int partition;
+    private final SharedComponents shared;
     private final SegmentTable segments;
-    private final RecordCodec codec = new RecordCodec();
+    private final RecordCodec codec;
 
-    DocumentReader(SegmentTable segments) {
-        this.segments = segments;
+    /** {@code codec} belongs to the shard's thread. */
+    DocumentReader(int partition, SharedComponents shared, RecordCodec codec) {
+        this.partition = partition;
+        this.shared = shared;
+        this.segments = shared.segments();
+        this.codec = codec;
     }
 
     Key readKey(IndexEntry entry) {
-        return codec.readKey(segments.getSegment(entry.metadataLocation()), entry.metadataLocation());
+        try {
+            return readKeyAt(entry, entry.metadataLocation());
+        } catch (CorruptionException exception) {
+            throw reportDamage(entry, null, exception);
+        }
     }
 
     DocumentMetadata readMetadata(Key key, IndexEntry entry) {
-        return codec.readMetadata(segments.getSegment(entry.metadataLocation()), entry.metadataLocation(), key);
+        try {
+            return readMetadataAt(key, entry.metadataLocation());
+        } catch (CorruptionException exception) {
+            throw reportDamage(entry, key, exception);
+        }
     }
 
     Document readDocumentWithoutBody(Key key, IndexEntry entry) {
-        long location = entry.contentLocation();
-        Content content = entry.lacksContent()
-                ? Content.EMPTY
-                : codec.readContentWithoutBody(segments.getSegment(location), location, key);
-        return new Document(key, readMetadata(key, entry), content);
+        return new Document(key, readMetadata(key, entry), readContent(key, entry, /* includesBody= */ false));
     }
 
     Document readDocument(Key key, IndexEntry entry, boolean includesContent) {
-        long location = entry.contentLocation();
-        Content content = includesContent && !entry.lacksContent()
-                ? codec.readContent(segments.getSegment(location), location, key)
-                : Content.EMPTY;
-        return new Document(key, readMetadata(key, entry), content);
+        return new Document(
+                key,
+                readMetadata(key, entry),
+                includesContent ? readContent(key, entry, /* includesBody= */ true) : Content.EMPTY);
+    }
+
+    /** Returns the intact parts of the entry's document, and reports no damage. */
+    StoredDocument inspectEntry(IndexEntry entry) {
+        Key metadataKey = readIfIntact(() -> readKeyAt(entry, entry.metadataLocation()));
+        Key key = metadataKey != null || entry.lacksContent()
+                ? metadataKey
+                : readIfIntact(() -> readKeyAt(entry, entry.contentLocation()));
+        return new StoredDocument(
+                entry.fingerprint(),
+                entry.metadataLocation(),
+                key,
+                key == null ? null : readIfIntact(() -> readMetadataAt(key, entry.metadataLocation())),
+                key == null
+                        ? null
+                        : readIfIntact(() -> readContentAt(key, entry.contentLocation(), /* includesBody= */ true)));
+    }
+
+    long computeFingerprint(Key key) {
+        return shared.fingerprintHasher().hashBytesToLong(key.getBytes());
+    }
+
+    private Content readContent(Key key, IndexEntry entry, boolean includesBody) {
+        try {
+            return readContentAt(key, entry.contentLocation(), includesBody);
+        } catch (CorruptionException exception) {
+            throw reportDamage(entry, key, exception);
+        }
+    }
+
+    // A stale record of a recycled file has valid checksums, but another key.
+    private Key readKeyAt(IndexEntry entry, long location) {
+        Segment segment = segments.getSegment(location);
+        Key key = codec.readKey(segment, location);
+        if (computeFingerprint(key) != entry.fingerprint()) {
+            throw segment.reportDamage(Location.getOffset(location));
+        }
+        return key;
+    }
+
+    private DocumentMetadata readMetadataAt(Key key, long location) {
+        return codec.readMetadata(segments.getSegment(location), location, key);
+    }
+
+    private Content readContentAt(Key key, long location, boolean includesBody) {
+        if (location == Location.NONE) {
+            return Content.EMPTY;
+        }
+        Segment segment = segments.getSegment(location);
+        return includesBody
+                ? codec.readContent(segment, location, key)
+                : codec.readContentWithoutBody(segment, location, key);
+    }
+
+    private DamagedDocumentException reportDamage(IndexEntry entry, @Nullable Key key, CorruptionException cause) {
+        shared.indexes().get(partition).getDamagedPositions().addUrgentPosition(entry.position());
+        return new DamagedDocumentException(
+                "%s, partition=%d, %s"
+                        .formatted(
+                                cause.getMessage(),
+                                partition,
+                                key == null ? "position=" + entry.position() : "key=" + key),
+                entry.position());
+    }
+
+    private static <T> @Nullable T readIfIntact(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (CorruptionException _) {
+            return null;
+        }
     }
 }

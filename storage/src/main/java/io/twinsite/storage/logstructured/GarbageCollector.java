@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The engine's background loop: compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
+/** The engine's background loop: scrubs, compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
 final class GarbageCollector {
     private static final double TARGET_SPACE_AMPLIFICATION = 1.5;
     /** Compaction gets a larger share of a CPU as the excess garbage grows, and all of it from this size on. */
@@ -29,6 +29,7 @@ final class GarbageCollector {
     private final SegmentTable segments;
     private final SegmentCompactor compactor;
     private final SegmentSorter sorter;
+    private final SegmentScrubber scrubber;
     private final ReclamationEpochs epochs;
     private final long segmentBytes;
     private final long maxSpareAgeNanos;
@@ -47,6 +48,7 @@ final class GarbageCollector {
             SegmentTable segments,
             SegmentCompactor compactor,
             SegmentSorter sorter,
+            SegmentScrubber scrubber,
             ReclamationEpochs epochs,
             int segmentBytes,
             Duration flushInterval) {
@@ -54,6 +56,7 @@ final class GarbageCollector {
         this.segments = segments;
         this.compactor = compactor;
         this.sorter = sorter;
+        this.scrubber = scrubber;
         this.epochs = epochs;
         this.segmentBytes = segmentBytes;
     }
@@ -80,13 +83,14 @@ final class GarbageCollector {
         List<Segment> sealed =
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
         refreshResidency(sealed);
+        scrubber.scrubIfDue(sealed, startNanos);
         var candidates = new ArrayList<Candidate>();
         double excessBytes = (double) -TOLERATED_GARBAGE_SEGMENT_COUNT * segmentBytes;
         for (Segment segment : sealed.reversed()) {
             long liveBytes = segment.getLiveBytes();
             if (liveBytes == 0) {
                 reclaimSegment(segment);
-            } else {
+            } else if (!segment.isDamaged()) {
                 candidates.add(new Candidate(segment, liveBytes, candidates.size() + 1));
                 excessBytes += segment.getFileBytes() - liveBytes * TARGET_SPACE_AMPLIFICATION;
             }

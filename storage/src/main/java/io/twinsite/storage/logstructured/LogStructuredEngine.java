@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.StorageException;
@@ -32,6 +33,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private final EngineEnvironment environment;
     private final KeyValueStore store;
     private final SegmentTable segments;
+    private final SegmentScrubber scrubber;
 
     /**
      * Opens or creates the engine in the existing {@code directory}.
@@ -52,7 +54,7 @@ public final class LogStructuredEngine implements StorageEngine {
         try {
             store = addResource(environment.openStore());
             segments = addResource(new SegmentTable(environment.openSegmentDisk(), environment.getClock()));
-            startShards(options, segmentBytes);
+            scrubber = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
             throw exception;
@@ -70,6 +72,11 @@ public final class LogStructuredEngine implements StorageEngine {
     }
 
     @Override
+    public ScrubProgress getScrubProgress() {
+        return scrubber.getProgress();
+    }
+
+    @Override
     public void close() {
         environment.stopThreads();
         try {
@@ -81,11 +88,12 @@ public final class LogStructuredEngine implements StorageEngine {
         }
     }
 
-    private void startShards(EngineOptions options, int segmentBytes) {
+    private SegmentScrubber startShards(EngineOptions options, int segmentBytes) {
         List<PartitionIndex> indexes = recoverIndexes(options.partitionCount());
         var epochs = new ReclamationEpochs(options.shardCount());
         var compactor = addResource(new SegmentCompactor(segments, indexes));
         var sorter = new SegmentSorter(compactor, options.flushInterval());
+        var segmentScrubber = new SegmentScrubber(segments, indexes, compactor, options.flushInterval());
         var shared = new SharedComponents(
                 segments,
                 indexes,
@@ -93,7 +101,8 @@ public final class LogStructuredEngine implements StorageEngine {
                 new Prefetcher(segments, environment.createExecutor("engine-prefetch", Prefetcher.THREAD_COUNT)),
                 new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.THREAD_COUNT)),
                 epochs,
-                new GarbageCollector(segments, compactor, sorter, epochs, segmentBytes, options.flushInterval()));
+                new GarbageCollector(
+                        segments, compactor, sorter, segmentScrubber, epochs, segmentBytes, options.flushInterval()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
             var backend = new SegmentBackend(
@@ -105,6 +114,7 @@ public final class LogStructuredEngine implements StorageEngine {
                     shardIndex, options, store, backend, environment.createExecutor("engine-flush-" + shardIndex, 1)));
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
+        return segmentScrubber;
     }
 
     private List<PartitionIndex> recoverIndexes(int partitionCount) {

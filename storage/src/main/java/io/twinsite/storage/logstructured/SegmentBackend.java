@@ -6,6 +6,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.engine.PageBuilder;
@@ -19,6 +20,7 @@ import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.SegmentAppender;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ final class SegmentBackend implements DocumentBackend {
     private final int shardIndex;
     private final SharedComponents shared;
     private final SegmentAppender appender;
-    private final DocumentReader reader;
+
     private final IndexUpdateQueue updateQueue;
     private final CacheSlots cacheSlots;
     private final RecordCodec codec = new RecordCodec();
@@ -38,7 +40,6 @@ final class SegmentBackend implements DocumentBackend {
         this.shared = shared;
         this.appender = appender;
         this.updateQueue = new IndexUpdateQueue(shared.indexes());
-        this.reader = new DocumentReader(shared.segments());
     }
 
     @Override
@@ -70,11 +71,13 @@ final class SegmentBackend implements DocumentBackend {
     private final class SegmentDocuments implements Documents {
         private final int partition;
         private final UnflushedBytes unflushedBytes;
+        private final DocumentReader reader;
         private final DocumentScanner scanner;
 
         SegmentDocuments(int partition, UnflushedBytes unflushedBytes) {
             this.partition = partition;
             this.unflushedBytes = unflushedBytes;
+            this.reader = new DocumentReader(partition, shared, codec);
             this.scanner = new DocumentScanner(
                     (position, minCount) -> getIndex().listEntries(position, minCount),
                     reader,
@@ -141,8 +144,26 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public OptionalLong pollDamagedPosition() {
+            return shared.indexes().get(partition).getDamagedPositions().pollPosition();
+        }
+
+        @Override
+        public List<StoredDocument> inspectPosition(long position) {
+            return getIndex().listEntries(position, 1).stream()
+                    .filter(entry -> entry.position() == position)
+                    .map(reader::inspectEntry)
+                    .toList();
+        }
+
+        @Override
+        public long computeFingerprint(Key key) {
+            return reader.computeFingerprint(key);
+        }
+
+        @Override
         public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
-            return new SegmentSnapshot(getIndex());
+            return new SegmentSnapshot(getIndex(), reader);
         }
 
         @Override
@@ -176,10 +197,6 @@ final class SegmentBackend implements DocumentBackend {
         private PartitionIndex getIndex() {
             return updateQueue.getUpdatedIndex(partition);
         }
-
-        private long computeFingerprint(Key key) {
-            return shared.fingerprintHasher().hashBytesToLong(key.getBytes());
-        }
     }
 
     private final class SegmentSnapshot implements DocumentSnapshot {
@@ -187,7 +204,7 @@ final class SegmentBackend implements DocumentBackend {
         private final PartitionIndex.Snapshot indexSnapshot;
         private final DocumentScanner scanner;
 
-        SegmentSnapshot(PartitionIndex index) {
+        SegmentSnapshot(PartitionIndex index, DocumentReader reader) {
             indexSnapshot = index.openSnapshot();
             scanner = new DocumentScanner(indexSnapshot, reader, shared.scanPrefetcher());
         }

@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.index.RecordMoves;
@@ -12,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Moves the live records of some segments into one new segment, while the shards keep reading and writing. */
 final class SegmentCompactor implements AutoCloseable {
@@ -32,6 +34,7 @@ final class SegmentCompactor implements AutoCloseable {
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
     private final MemorySegment outputBuffer = NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES);
     private DutyCycle dutyCycle;
+    private long damagedBytes;
 
     SegmentCompactor(SegmentTable segments, List<PartitionIndex> indexes) {
         this.segments = segments;
@@ -46,10 +49,23 @@ final class SegmentCompactor implements AutoCloseable {
      * @param workFraction the share of one CPU to use
      */
     void compactSegments(List<Segment> sources, double workFraction) {
+        moveRecords(sources, workFraction, isIndexScanCheaper(sources));
+        // A record that remains is damaged, or was not where its index entry says.
+        sources.stream().filter(source -> source.getLiveBytes() > 0).forEach(Segment::markDamaged);
+    }
+
+    /** Moves the intact records of a damaged segment, reports the others for repair, and returns their size. */
+    long evacuateSegment(Segment source) {
+        moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true);
+        return damagedBytes;
+    }
+
+    private void moveRecords(List<Segment> sources, double workFraction, boolean scansIndex) {
+        damagedBytes = 0;
         dutyCycle = new DutyCycle(segments.getClock(), workFraction);
         Segment output = segments.createSegment(outputBuffer);
         List<RecordMoves> moves = createMovesPerPartition();
-        if (isIndexScanCheaper(sources)) {
+        if (scansIndex) {
             copyIndexedRecords(sources, output, moves);
         } else {
             sources.forEach(source -> copyLiveRecords(source, output, moves));
@@ -71,8 +87,8 @@ final class SegmentCompactor implements AutoCloseable {
         int previousPartition = 0;
         int offset = 0;
         while (offset <= Math.min(segment.getLastRecordOffset(), ORDER_SAMPLE_BYTES)) {
-            RecordCodec.RawRecord record = codec.readRawRecord(segment, offset);
-            if (record.partition() < previousPartition) {
+            RecordCodec.RawRecord record = readRecordIfIntact(segment, offset);
+            if (record == null || record.partition() < previousPartition) {
                 return false;
             }
             previousPartition = record.partition();
@@ -104,7 +120,7 @@ final class SegmentCompactor implements AutoCloseable {
         }
         for (int partition = 0; partition < indexes.size(); partition++) {
             indexes.get(partition).collectLiveRecords(sourceIds, moves.get(partition), dutyCycle::pauseIfDue);
-            copyRecords(moves.get(partition), 0, output);
+            copyRecords(partition, moves.get(partition), 0, output);
         }
     }
 
@@ -114,16 +130,25 @@ final class SegmentCompactor implements AutoCloseable {
             RecordMoves partitionMoves = moves.get(partition);
             int copiedCount = partitionMoves.getCount();
             indexes.get(partition).selectLiveRecords(records.get(partition), fromIndex, toIndex, partitionMoves);
-            copyRecords(partitionMoves, copiedCount, output);
+            copyRecords(partition, partitionMoves, copiedCount, output);
         });
     }
 
-    private void copyRecords(RecordMoves moves, int fromIndex, Segment output) {
+    private void copyRecords(int partition, RecordMoves moves, int fromIndex, Segment output) {
         for (int index = fromIndex; index < moves.getCount(); index++) {
             long location = moves.getOldLocation(index);
-            MemorySegment record = codec.readRawRecord(segments.getSegment(location), Location.getOffset(location))
-                    .bytes();
-            moves.setNewLocation(index, output.appendRecord(record));
+            long position = moves.getPosition(index);
+            try {
+                moves.setNewLocation(
+                        index,
+                        output.appendRecord(codec.readVerifiedRecord(
+                                segments.getSegment(location), location, partition, position)));
+            } catch (CorruptionException _) {
+                // The record stays in its segment until a repair or a write replaces it.
+                moves.setNewLocation(index, location);
+                damagedBytes += Location.getRoundedBytes(location);
+                indexes.get(partition).getDamagedPositions().addPosition(position);
+            }
             dutyCycle.pauseIfDue();
         }
     }
@@ -133,7 +158,10 @@ final class SegmentCompactor implements AutoCloseable {
         List<RecordMoves> records = createMovesPerPartition();
         int offset = 0;
         while (offset <= source.getLastRecordOffset()) {
-            RecordCodec.RawRecord record = codec.readRawRecord(source, offset);
+            RecordCodec.RawRecord record = readRecordIfIntact(source, offset);
+            if (record == null) {
+                break;
+            }
             int recordBytes = (int) record.bytes().byteSize();
             long location = Location.encodeLocation(source.getId(), offset, recordBytes);
             records.get(record.partition()).addRecord(ScanOrder.getPosition(record.key()), location);
@@ -141,6 +169,14 @@ final class SegmentCompactor implements AutoCloseable {
             dutyCycle.pauseIfDue();
         }
         return records;
+    }
+
+    private RecordCodec.@Nullable RawRecord readRecordIfIntact(Segment segment, int offset) {
+        try {
+            return codec.readRawRecord(segment, offset);
+        } catch (CorruptionException _) {
+            return null;
+        }
     }
 
     private List<RecordMoves> createMovesPerPartition() {

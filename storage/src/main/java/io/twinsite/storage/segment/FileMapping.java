@@ -2,6 +2,7 @@ package io.twinsite.storage.segment;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -56,7 +57,11 @@ record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemoryS
     @Override
     public void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) throws IOException {
         for (long offset = fromOffset; offset < toOffset; offset += scratch.capacity()) {
-            channel.read(scratch.clear().limit((int) Math.min(scratch.capacity(), toOffset - offset)), offset);
+            int length = (int) Math.min(scratch.capacity(), toOffset - offset);
+            // A read that reaches a bad sector or the end of a truncated file returns the bytes before it.
+            if (channel.read(scratch.clear().limit(length), offset) < length) {
+                throw new EOFException("short read of a segment: offset=%d, length=%d".formatted(offset, length));
+            }
         }
         for (long page = fromOffset / PAGE_BYTES; page * PAGE_BYTES < toOffset; page++) {
             pageFlags.set(JAVA_BYTE, page, (byte) 1);

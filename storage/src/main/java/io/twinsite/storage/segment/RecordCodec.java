@@ -7,10 +7,9 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.storage.ScanOrder;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * content with an empty body) followed by the body. The two checksums let a read skip the body.
  */
 public final class RecordCodec {
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int HEAD_BYTES_OFFSET = 4;
     private static final int BODY_BYTES_OFFSET = 8;
     private static final int BODY_CHECKSUM_OFFSET = 12;
@@ -32,7 +30,12 @@ public final class RecordCodec {
 
     private final ByteWriter writer = new ByteWriter();
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
+    private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
     private final CRC32C crc = new CRC32C();
+    // The fixed fields of the head that was read last.
+    private int headBytes;
+    private int bodyBytes;
+    private int bodyChecksum;
 
     /** The identity and the encoded bytes of a record whose head was verified. */
     public record RawRecord(int partition, Key key, MemorySegment bytes) {}
@@ -47,98 +50,134 @@ public final class RecordCodec {
         if (content != null) {
             content.withBody(Content.EMPTY.body()).writeTo(writer);
         }
-        int headBytes = writer.getSize();
+        int encodedBytes = writer.getSize();
         byte[] body = (content == null ? Content.EMPTY : content).body();
         byte[] bytes = writer.getBuffer();
         var fields = ByteBuffer.wrap(bytes);
-        fields.putInt(HEAD_BYTES_OFFSET, headBytes);
+        fields.putInt(HEAD_BYTES_OFFSET, encodedBytes);
         fields.putInt(BODY_BYTES_OFFSET, body.length);
         fields.putInt(BODY_CHECKSUM_OFFSET, computeChecksum(body, 0, body.length));
-        fields.putInt(0, computeChecksum(bytes, Integer.BYTES, headBytes - Integer.BYTES));
-        return MemorySegment.ofArray(bytes).asSlice(0, headBytes);
+        fields.putInt(0, computeChecksum(bytes, Integer.BYTES, encodedBytes - Integer.BYTES));
+        return MemorySegment.ofArray(bytes).asSlice(0, encodedBytes);
     }
 
     /** Reads the metadata at {@code location}, and verifies that the record belongs to {@code key}. */
     public DocumentMetadata readMetadata(Segment segment, long location, Key key) {
-        return DocumentMetadata.readFrom(readHeadOfKey(segment, Location.getOffset(location), key));
+        return DocumentMetadata.readFrom(readHeadOfKey(segment, location, key));
     }
 
     /** Reads the content at {@code location}, and verifies that the record belongs to {@code key}. */
     public Content readContent(Segment segment, long location, Key key) {
         int offset = Location.getOffset(location);
-        Content content = readContentOfHead(segment, offset, key);
-        MemorySegment data = segment.getData();
-        int bodyOffset = offset + data.get(INT, offset + HEAD_BYTES_OFFSET);
-        // The head's checksum covers the body's length.
-        byte[] body = new byte[data.get(INT, offset + BODY_BYTES_OFFSET)];
-        if (body.length > 0) {
-            copyVerified(segment, bodyOffset, body, body.length, data.get(INT, offset + BODY_CHECKSUM_OFFSET));
+        Content content = readContentOfHead(segment, location, key);
+        byte[] body = new byte[bodyBytes];
+        copyBytes(segment, offset + headBytes, body, bodyBytes);
+        if (computeChecksum(body, 0, bodyBytes) != bodyChecksum) {
+            throw segment.reportDamage(offset);
         }
         return content.withBody(body);
     }
 
     /** Like {@link #readContent}, but reads only the head. */
     public Content readContentWithoutBody(Segment segment, long location, Key key) {
-        return readContentOfHead(segment, Location.getOffset(location), key).omitBody();
+        return readContentOfHead(segment, location, key).omitBody();
     }
 
     public Key readKey(Segment segment, long location) {
-        return readRawRecord(segment, Location.getOffset(location)).key();
+        ByteReader head = readIndexedHead(segment, location);
+        head.readVarInt();
+        return Key.readFrom(head);
     }
 
+    /** Verifies only the head. The caller has loaded the record with {@link Segment#loadPrefix}. */
     public RawRecord readRawRecord(Segment segment, int offset) {
         ByteReader head = readHead(segment, offset);
-        MemorySegment data = segment.getData();
-        int recordBytes = data.get(INT, offset + HEAD_BYTES_OFFSET) + data.get(INT, offset + BODY_BYTES_OFFSET);
-        validateRange(segment, offset, recordBytes);
-        return new RawRecord(head.readVarInt(), Key.readFrom(head), data.asSlice(offset, recordBytes));
+        return new RawRecord(
+                head.readVarInt(), Key.readFrom(head), segment.getData().asSlice(offset, headBytes + bodyBytes));
     }
 
-    private Content readContentOfHead(Segment segment, int offset, Key key) {
-        ByteReader head = readHeadOfKey(segment, offset, key);
+    /** Returns the bytes of a whole record, if they are intact and belong to the index entry at {@code position}. */
+    public MemorySegment readVerifiedRecord(Segment segment, long location, int partition, long position) {
+        int offset = Location.getOffset(location);
+        RawRecord record = readRawRecord(segment, offset);
+        if (!matchesLocation(segment, location)
+                || record.partition() != partition
+                || ScanOrder.getPosition(record.key()) != position) {
+            throw segment.reportDamage(offset);
+        }
+        verifyBody(segment, offset);
+        return record.bytes();
+    }
+
+    /** Verifies the body of the record at {@code offset}, which the last call must have read. */
+    public void verifyBody(Segment segment, int offset) {
+        crc.reset();
+        for (int checkedBytes = 0; checkedBytes < bodyBytes; checkedBytes += reusedBuffer.length) {
+            int length = Math.min(reusedBuffer.length, bodyBytes - checkedBytes);
+            copyBytes(segment, offset + headBytes + checkedBytes, reusedBuffer, length);
+            crc.update(reusedBuffer, 0, length);
+        }
+        if ((int) crc.getValue() != bodyChecksum) {
+            throw segment.reportDamage(offset);
+        }
+    }
+
+    private Content readContentOfHead(Segment segment, long location, Key key) {
+        ByteReader head = readHeadOfKey(segment, location, key);
         DocumentMetadata.readFrom(head);
         return Content.readFrom(head);
     }
 
     /** Returns a reader at the metadata. */
-    private ByteReader readHeadOfKey(Segment segment, int offset, Key key) {
-        ByteReader head = readHead(segment, offset);
+    private ByteReader readHeadOfKey(Segment segment, long location, Key key) {
+        ByteReader head = readIndexedHead(segment, location);
         head.readVarInt();
         if (!Arrays.equals(head.readBytes(), key.getBytes())) {
-            throw segment.createCorruptionException(offset);
+            throw segment.reportDamage(Location.getOffset(location));
         }
         return head;
+    }
+
+    private ByteReader readIndexedHead(Segment segment, long location) {
+        segment.loadColdRecord(location, reusedView);
+        ByteReader head = readHead(segment, Location.getOffset(location));
+        if (!matchesLocation(segment, location)) {
+            throw segment.reportDamage(Location.getOffset(location));
+        }
+        return head;
+    }
+
+    private boolean matchesLocation(Segment segment, long location) {
+        return location
+                == Location.encodeLocation(segment.getId(), Location.getOffset(location), headBytes + bodyBytes);
     }
 
     /** Returns a reader at the partition. */
     private ByteReader readHead(Segment segment, int offset) {
-        validateRange(segment, offset, FIXED_BYTES);
+        copyBytes(segment, offset, reusedBuffer, FIXED_BYTES);
+        int headChecksum = reusedView.clear().getInt(0);
+        headBytes = reusedView.getInt(HEAD_BYTES_OFFSET);
+        bodyBytes = reusedView.getInt(BODY_BYTES_OFFSET);
+        bodyChecksum = reusedView.getInt(BODY_CHECKSUM_OFFSET);
+        if (headBytes < FIXED_BYTES
+                || bodyBytes < 0
+                || (long) offset + headBytes + bodyBytes > segment.getData().byteSize()) {
+            throw segment.reportDamage(offset);
+        }
+        byte[] bytes = headBytes <= reusedBuffer.length ? reusedBuffer : new byte[headBytes];
+        copyBytes(segment, offset, bytes, headBytes);
+        if (computeChecksum(bytes, Integer.BYTES, headBytes - Integer.BYTES) != headChecksum) {
+            throw segment.reportDamage(offset);
+        }
+        return new ByteReader(bytes, FIXED_BYTES, headBytes - FIXED_BYTES);
+    }
+
+    private void copyBytes(Segment segment, int offset, byte[] target, int length) {
         MemorySegment data = segment.getData();
-        int checkedBytes = data.get(INT, offset + HEAD_BYTES_OFFSET) - Integer.BYTES;
-        ByteReader head = readVerified(segment, offset + Integer.BYTES, checkedBytes, data.get(INT, offset));
-        head.skipBytes(FIXED_BYTES - Integer.BYTES);
-        return head;
-    }
-
-    private ByteReader readVerified(Segment segment, int offset, int length, int expectedChecksum) {
-        validateRange(segment, offset, length);
-        byte[] bytes = length <= reusedBuffer.length ? reusedBuffer : new byte[length];
-        copyVerified(segment, offset, bytes, length, expectedChecksum);
-        return new ByteReader(bytes, 0, length);
-    }
-
-    private void copyVerified(Segment segment, int offset, byte[] target, int length, int expectedChecksum) {
-        validateRange(segment, offset, length);
-        MemorySegment.copy(segment.getData(), JAVA_BYTE, offset, target, 0, length);
-        if (computeChecksum(target, 0, length) != expectedChecksum) {
-            throw segment.createCorruptionException(offset);
+        if (length > data.byteSize() - offset || !segment.isReadable(offset, length, reusedView)) {
+            throw segment.reportDamage(offset);
         }
-    }
-
-    private static void validateRange(Segment segment, int offset, int length) {
-        if (length <= 0 || length > segment.getData().byteSize() - offset) {
-            throw segment.createCorruptionException(offset);
-        }
+        MemorySegment.copy(data, JAVA_BYTE, offset, target, 0, length);
     }
 
     private int computeChecksum(byte[] bytes, int offset, int length) {

@@ -33,6 +33,8 @@ public final class Segment {
     private volatile MemorySegment data;
     private volatile @Nullable SegmentMapping mapping;
     private volatile long fileBytes;
+    private volatile boolean isDamaged;
+    private volatile boolean hasReadFailed;
     private int appendOffset;
 
     // A racy hint: a lost update only delays a refresh.
@@ -78,6 +80,25 @@ public final class Segment {
 
     public boolean isSealed() {
         return mapping != null;
+    }
+
+    /** Returns whether a record may be damaged. The scrub then moves the intact records to another segment. */
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    public void markDamaged() {
+        isDamaged = true;
+    }
+
+    /** Seals a segment to which the index refers although it has no file. */
+    void markMissing() {
+        mapping = new MissingFileMapping();
+        markDamaged();
+    }
+
+    boolean isMissing() {
+        return mapping instanceof MissingFileMapping;
     }
 
     MemorySegment getData() {
@@ -168,19 +189,29 @@ public final class Segment {
         loadRange(Location.getOffset(location), getEndOffset(location), scratch);
     }
 
-    /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */
-    public void loadPrefix(long byteCount, ByteBuffer scratch) {
-        SegmentMapping current = mapping;
-        try {
-            if (current != null && !current.isLoaded()) {
-                loadRange(0, Math.min(byteCount, fileBytes), scratch);
-            }
-        } catch (IOException exception) {
-            throw createFailure("read", exception);
+    /** Loads an uncached record with a system call, because an I/O error in a page fault cannot be handled. */
+    void loadColdRecord(long location, ByteBuffer scratch) {
+        if (!isResident(location)) {
+            tryLoadRange(Location.getOffset(location), getEndOffset(location), scratch);
         }
     }
 
-    CorruptionException createCorruptionException(int offset) {
+    /** Returns whether the mapping may be accessed in the range. Asks the disk only once a read of the file has failed. */
+    boolean isReadable(int offset, int length, ByteBuffer scratch) {
+        return !hasReadFailed || tryLoadRange(offset, (long) offset + length, scratch);
+    }
+
+    /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */
+    public void loadPrefix(long byteCount, ByteBuffer scratch) {
+        SegmentMapping current = mapping;
+        if (current != null && !current.isLoaded()) {
+            tryLoadRange(0, Math.min(byteCount, fileBytes), scratch);
+        }
+    }
+
+    /** Marks the segment as damaged, and returns the exception for its record at {@code offset}. */
+    public CorruptionException reportDamage(int offset) {
+        markDamaged();
         return new CorruptionException(
                 "document record is damaged: file=%s, offset=%d".formatted(disk.describeFile(fileName), offset));
     }
@@ -193,6 +224,17 @@ public final class Segment {
             }
         } catch (IOException exception) {
             throw createFailure("close", exception);
+        }
+    }
+
+    private boolean tryLoadRange(long fromOffset, long toOffset, ByteBuffer scratch) {
+        try {
+            loadRange(fromOffset, toOffset, scratch);
+            return true;
+        } catch (IOException _) {
+            hasReadFailed = true;
+            markDamaged();
+            return false;
         }
     }
 

@@ -86,6 +86,10 @@ public final class SegmentTable implements AutoCloseable {
         synchronized (this) {
             segmentsById.set(segment.getId(), null);
             segmentsByAge.remove(segment);
+            if (segment.isMissing()) {
+                usedIds.clear(segment.getId());
+                return;
+            }
         }
         spareFiles.addFile(
                 new SpareFile(segment.getId(), getFileName(segment.getId()), segment.getFileBytes(), nowNanos));
@@ -115,23 +119,30 @@ public final class SegmentTable implements AutoCloseable {
         getSegment(location).addLiveBytes(-Location.getRoundedBytes(location));
     }
 
-    /** Retains the locations that {@code locationSource} reports, and verifies that their files hold them. */
+    /** Retains the locations that {@code locationSource} reports. A missing or short file becomes a damaged segment. */
     public void recoverLiveRecords(Consumer<LongConsumer> locationSource) {
         // Summing locally keeps the recovery threads from contending for the segments' counters.
         long[] liveBytes = new long[recoveredIdLimit];
         int[] lastOffsets = new int[recoveredIdLimit];
         locationSource.accept(location -> {
-            Segment segment = getSegment(location);
+            Segment segment = segmentsById.get(Location.getSegmentId(location));
+            if (segment == null || segment.getFileBytes() == 0) {
+                getOrAddMissingSegment(Location.getSegmentId(location))
+                        .addLiveBytes(Location.getRoundedBytes(location));
+                return;
+            }
             int offset = Location.getOffset(location);
             if (offset >= segment.getFileBytes()) {
-                throw segment.createCorruptionException(offset);
+                segment.markDamaged();
             }
             liveBytes[segment.getId()] += Location.getRoundedBytes(location);
             lastOffsets[segment.getId()] = Math.max(lastOffsets[segment.getId()], offset);
         });
         for (Segment segment : listSegments()) {
-            segment.addLiveBytes(liveBytes[segment.getId()]);
-            segment.raiseLastRecordOffset(lastOffsets[segment.getId()]);
+            if (!segment.isMissing()) {
+                segment.addLiveBytes(liveBytes[segment.getId()]);
+                segment.raiseLastRecordOffset(lastOffsets[segment.getId()]);
+            }
         }
     }
 
@@ -151,6 +162,15 @@ public final class SegmentTable implements AutoCloseable {
             addSegment(Integer.parseInt(name.replace(FILE_SUFFIX, "")), MemorySegment.NULL)
                     .seal();
         }
+    }
+
+    private synchronized Segment getOrAddMissingSegment(int id) {
+        Segment segment = segmentsById.get(id);
+        if (segment == null) {
+            segment = addSegment(id, MemorySegment.NULL);
+            segment.markMissing();
+        }
+        return segment;
     }
 
     private Segment addSegment(int id, MemorySegment buffer) {

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.EngineContract;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.StorageException;
@@ -158,10 +160,18 @@ class LogStructuredEngineTest extends EngineContract {
     }
 
     @Test
-    void reportsMissingSegmentAtStartup() throws IOException {
+    void reportsDocumentsOfMissingSegmentUntilReplaced() throws IOException {
         Files.delete(storeDocumentAndClose());
 
-        assertThatThrownBy(this::restartEngine).isInstanceOf(CorruptionException.class);
+        restartEngine();
+
+        assertThatThrownBy(() -> storage.getDocuments().getDocument(DOCUMENT.key()))
+                .isInstanceOf(DamagedDocumentException.class);
+        assertThatThrownBy(() -> storage.getDocuments().scanMetadata(ScanOrder.START, 1))
+                .isInstanceOf(DamagedDocumentException.class);
+        assertThat(storage.getDocuments().pollDamagedPosition()).hasValue(ScanOrder.getPosition(DOCUMENT.key()));
+        storage.getDocuments().putDocument(DOCUMENT);
+        assertThat(storage.getDocuments().getDocument(DOCUMENT.key())).isEqualTo(DOCUMENT);
     }
 
     @Test

@@ -106,9 +106,17 @@ class SegmentCompactorTest {
     }
 
     private static List<Document> readDocuments(SegmentTable segments, PartitionIndex index) {
-        var reader = new DocumentReader(segments);
+        var codec = new RecordCodec();
         return index.listEntries(ScanOrder.START, Integer.MAX_VALUE).stream()
-                .map(entry -> reader.readDocument(reader.readKey(entry), entry, true))
+                .map(entry -> {
+                    long location = entry.metadataLocation();
+                    Key key = codec.readKey(segments.getSegment(location), location);
+                    return new Document(
+                            key,
+                            codec.readMetadata(segments.getSegment(location), location, key),
+                            codec.readContent(
+                                    segments.getSegment(entry.contentLocation()), entry.contentLocation(), key));
+                })
                 .toList();
     }
 

@@ -1,0 +1,15 @@
+package io.twinsite.storage;
+
+import java.time.Duration;
+
+/**
+ * The background scrub since the engine opened.
+ *
+ * @param completedPassCount the passes that have checked every sealed segment
+ * @param passFraction the checked share of the current pass; 1 between passes
+ * @param checkedBytes the bytes read in all passes
+ * @param unverifiedTime the time since the last pass ended or, before the first, since the engine opened
+ */
+public record ScrubProgress(long completedPassCount, double passFraction, long checkedBytes, Duration unverifiedTime) {
+    public static final ScrubProgress NOT_STARTED = new ScrubProgress(0, 0, 0, Duration.ZERO);
+}

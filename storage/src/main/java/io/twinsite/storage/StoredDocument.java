@@ -1,0 +1,23 @@
+package io.twinsite.storage;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one replica's document that are intact. A damaged part is null.
+ *
+ * @param fingerprint the {@link DocumentTable#computeFingerprint} of the key, which the index keeps
+ * @param recordId changes with every write to the document
+ */
+public record StoredDocument(
+        long fingerprint,
+        long recordId,
+        @Nullable Key key,
+        @Nullable DocumentMetadata metadata,
+        @Nullable Content content) {
+    public boolean isDamaged() {
+        return metadata == null || content == null;
+    }
+}

@@ -1,0 +1,151 @@
+package io.twinsite.storage.logstructured;
+
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.ScrubProgress;
+import io.twinsite.storage.index.PartitionIndex;
+import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.RecordCodec;
+import io.twinsite.storage.segment.Segment;
+import io.twinsite.storage.segment.SegmentTable;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads every sealed segment once per pass, sequentially and at a limited rate, and evacuates the segments in which it
+ * or any other reader found damage. It runs on the garbage collector's thread, so no segment is retired under it.
+ */
+final class SegmentScrubber {
+    private static final long BYTES_PER_SECOND = 16 << 20;
+    /** One day at the default flush interval. */
+    private static final int INTERVALS_PER_PASS = 8640;
+
+    private static final int READ_BUFFER_BYTES = 256 << 10;
+
+    private final SegmentTable segments;
+    private final List<PartitionIndex> indexes;
+    private final SegmentCompactor compactor;
+    private final long intervalNanos;
+    private final RecordCodec codec = new RecordCodec();
+    private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+    private final ArrayDeque<Segment> uncheckedSegments = new ArrayDeque<>();
+    private final Map<Segment, Evacuation> evacuationBySegment = new HashMap<>();
+    private int passSegmentCount;
+    private long passStartNanos;
+    private long nextCheckNanos;
+    private boolean isPassRunning;
+    private volatile ScrubProgress progress = ScrubProgress.NOT_STARTED;
+    private volatile long passEndNanos;
+
+    private record Evacuation(long endNanos, long remainingBytes) {}
+
+    /** The first pass starts after one {@code flushInterval}. */
+    SegmentScrubber(
+            SegmentTable segments, List<PartitionIndex> indexes, SegmentCompactor compactor, Duration flushInterval) {
+        this.segments = segments;
+        this.indexes = indexes;
+        this.compactor = compactor;
+        this.intervalNanos = flushInterval.toNanos();
+        this.passEndNanos = segments.getClock().getNanos();
+        this.nextCheckNanos = passEndNanos + intervalNanos;
+    }
+
+    /** May be called from any thread. */
+    ScrubProgress getProgress() {
+        ScrubProgress current = progress;
+        long endNanos = passEndNanos;
+        return new ScrubProgress(
+                current.completedPassCount(),
+                current.passFraction(),
+                current.checkedBytes(),
+                Duration.ofNanos(segments.getClock().getNanos() - endNanos));
+    }
+
+    /** Evacuates at most one of the {@code sealed} segments, and checks at most one. */
+    void scrubIfDue(List<Segment> sealed, long nowNanos) {
+        evacuationBySegment.keySet().removeIf(segment -> segment.getLiveBytes() == 0);
+        sealed.stream()
+                .filter(segment -> isEvacuationDue(segment, nowNanos))
+                .findFirst()
+                .ifPresent(this::evacuateSegment);
+        if (nowNanos < nextCheckNanos) {
+            return;
+        }
+        if (!isPassRunning) {
+            isPassRunning = true;
+            passStartNanos = nowNanos;
+            passSegmentCount = sealed.size();
+            uncheckedSegments.addAll(sealed);
+        }
+        long checkedBytes = checkNextSegment();
+        nextCheckNanos = nowNanos
+                + Duration.ofSeconds(checkedBytes).dividedBy(BYTES_PER_SECOND).toNanos();
+        isPassRunning = !uncheckedSegments.isEmpty();
+        if (!isPassRunning) {
+            passEndNanos = segments.getClock().getNanos();
+            nextCheckNanos = Math.max(nextCheckNanos, passStartNanos + INTERVALS_PER_PASS * intervalNanos);
+        }
+        progress = new ScrubProgress(
+                progress.completedPassCount() + (isPassRunning ? 0 : 1),
+                1 - (double) uncheckedSegments.size() / Math.max(1, passSegmentCount),
+                progress.checkedBytes() + checkedBytes,
+                Duration.ZERO);
+    }
+
+    // Repairs shrink the segment. Evacuating it again reports the records that the last report had no room for.
+    private boolean isEvacuationDue(Segment segment, long nowNanos) {
+        if (!segment.isDamaged() || segment.getLiveBytes() == 0) {
+            return false;
+        }
+        Evacuation last = evacuationBySegment.get(segment);
+        return last == null
+                || (segment.getLiveBytes() < last.remainingBytes() && nowNanos - last.endNanos() >= intervalNanos);
+    }
+
+    private void evacuateSegment(Segment segment) {
+        long remainingBytes = compactor.evacuateSegment(segment);
+        evacuationBySegment.put(segment, new Evacuation(segments.getClock().getNanos(), remainingBytes));
+    }
+
+    /** Returns the number of bytes read. */
+    private long checkNextSegment() {
+        Segment segment = uncheckedSegments.poll();
+        // A segment without live records may have been retired and unmapped.
+        if (segment == null || segment.getLiveBytes() == 0) {
+            return 0;
+        }
+        evacuationBySegment.remove(segment);
+        try {
+            // Live bytes only fall, so a smaller sum shows an index entry whose record is not in the file.
+            if (sumIntactLiveBytes(segment) < segment.getLiveBytes()) {
+                segment.markDamaged();
+            }
+        } catch (CorruptionException _) {
+            segment.markDamaged();
+        }
+        return segment.getFileBytes();
+    }
+
+    private long sumIntactLiveBytes(Segment segment) {
+        var dutyCycle = new DutyCycle(segments.getClock(), SegmentCompactor.MIN_WORK_FRACTION);
+        segment.loadPrefix(segment.getFileBytes(), readBuffer);
+        long liveBytes = 0;
+        int offset = 0;
+        while (offset <= segment.getLastRecordOffset()) {
+            RecordCodec.RawRecord record = codec.readRawRecord(segment, offset);
+            codec.verifyBody(segment, offset);
+            int recordBytes = (int) record.bytes().byteSize();
+            long location = Location.encodeLocation(segment.getId(), offset, recordBytes);
+            if (indexes.get(record.partition()).isRecordLive(ScanOrder.getPosition(record.key()), location)) {
+                liveBytes += Location.getRoundedBytes(location);
+            }
+            offset += recordBytes;
+            dutyCycle.pauseIfDue();
+        }
+        return liveBytes;
+    }
+}
