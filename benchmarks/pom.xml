@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinsite</groupId>
     <artifactId>twinsite</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>twinsite-benchmarks</artifactId>
   <description>Load generators that use other systems' clients: the Cassandra driver and the Couchbase SDK.</description>

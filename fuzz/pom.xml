@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinsite</groupId>
     <artifactId>twinsite</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>twinsite-fuzz</artifactId>
   <description>Jazzer targets for the decoders. A separate module, because Jazzer instruments its whole JVM.</description>

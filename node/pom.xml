@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinsite</groupId>
     <artifactId>twinsite</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>twinsite-node</artifactId>
   <description>I/O-free composition of the cores, shared by the server and the simulator.</description>

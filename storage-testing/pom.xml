@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinsite</groupId>
     <artifactId>twinsite</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>twinsite-storage-testing</artifactId>
   <description>Simulated disks, clock and threads for tests. No part of a release.</description>

@@ -67,9 +67,8 @@ def deliver_to_intact_site(state: State, variant: str) -> State:
         return state._replace(intact=resolve_write(target, write))
     state = state._replace(arrivals=state.arrivals | {write.timestamp})
     old = target.current
-    if old is None and write.timestamp <= target.purge_floor:
-        if variant != "apply_replays":
-            return state._replace(intact=target._replace(records=target.records | {write.timestamp}))
+    if old is None and write.timestamp <= target.purge_floor and variant != "apply_replays":
+        return state._replace(intact=target._replace(records=target.records | {write.timestamp}))
     state = state._replace(intact=resolve_write(target, write))
     if state.intact.current == old:
         return state

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -46,7 +46,7 @@ public final class NodePoll<R> {
     }
 
     /** Returns the reports that arrived within the timeout. */
-    public SortedMap<NodeId, R> collectReports(List<NodeId> nodes) {
+    public NavigableMap<NodeId, R> collectReports(List<NodeId> nodes) {
         var directCalls = new HashMap<NodeId, CompletableFuture<R>>();
         nodes.forEach(node -> directCalls.put(node, startCall(node, node)));
         awaitCalls(directCalls, RELAY_DELAY);
@@ -80,7 +80,7 @@ public final class NodePoll<R> {
         Blocking.awaitCompletion(CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new)), maxWait);
     }
 
-    private SortedMap<NodeId, R> collectResults(Map<NodeId, CompletableFuture<R>> calls) {
+    private NavigableMap<NodeId, R> collectResults(Map<NodeId, CompletableFuture<R>> calls) {
         var reports = new TreeMap<NodeId, R>();
         calls.forEach((node, call) -> {
             if (call.state() == Future.State.SUCCESS) {

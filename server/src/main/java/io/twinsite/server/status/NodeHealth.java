@@ -5,7 +5,7 @@ import io.twinsite.protocol.http.Alert;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 
 /**
  * The faults of a node that still answers.
@@ -19,7 +19,7 @@ record NodeHealth(long diskStallMillis, List<NodeId> disconnectedPeers) {
         return diskStallMillis >= DISK_STALL_THRESHOLD.toMillis();
     }
 
-    static List<Alert> findAlerts(SortedMap<NodeId, NodeHealth> healthByNode) {
+    static List<Alert> findAlerts(NavigableMap<NodeId, NodeHealth> healthByNode) {
         var alerts = new ArrayList<Alert>();
         healthByNode.forEach((node, health) -> {
             String site = node.site().getName();

@@ -15,8 +15,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -30,8 +30,8 @@ public final class SiteReport {
     private final Site site;
     private final int partitionCount;
     private final List<NodeId> members;
-    private final SortedMap<NodeId, NodeReport> reportsByNode = new TreeMap<>();
-    private final SortedMap<Integer, Leader> leaders = new TreeMap<>();
+    private final NavigableMap<NodeId, NodeReport> reportsByNode = new TreeMap<>();
+    private final NavigableMap<Integer, Leader> leaders = new TreeMap<>();
     private final Map<Integer, StreamStatus> backlogs = new HashMap<>();
     private final Map<Integer, BlockedGroup> blockedGroups = new HashMap<>();
 
