@@ -17,6 +17,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot reach nodes that others of its site can."
           runbook: docs/runbook.md#peer_unreachable
+
       - alert: TwinsiteDiskStalled
         expr: twinsite_disk_stall_seconds >= 1
         for: 30s
@@ -24,6 +25,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} does not complete a sync."
           runbook: docs/runbook.md#disk_stalled
+
       - alert: TwinsiteSiteUnreachable
         expr: absent(twinsite_replicas{site="east"}) or absent(twinsite_replicas{site="west"})
         for: 1m
@@ -39,6 +41,14 @@ groups:
         annotations:
           summary: "Replicas at {{ $labels.site }} know no leader."
           runbook: docs/runbook.md#partition_blocked
+
+      - alert: TwinsitePartitionWaiting
+        expr: max by (site) (twinsite_waiting_replicas) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Partitions at {{ $labels.site }} started empty and wait for the other site."
+          runbook: docs/runbook.md#partition_waiting
 
       - alert: TwinsiteReplicaRecovering
         expr: twinsite_recovering_replicas > 0

@@ -382,6 +382,19 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/ReplicationControlResult" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/site/serve-empty:
+    post:
+      operationId: serveEmpty
+      summary: Make the partitions that started empty serve without the other site's documents
+      x-permission: administer
+      parameters:
+        - { name: site, in: query, required: true, description: Must name this node's site., schema: { enum: [east, west] } }
+      responses:
+        "200":
+          description: Every partition took the command.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReplicationControlResult" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/site/recovery:
     get:
       operationId: getRecoveryProgress
@@ -599,6 +612,7 @@ components:
             - disk_stalled
             - partition_leaderless
             - partition_blocked
+            - partition_waiting
             - replica_recovering
             - link_stalled
             - replication_paused
@@ -881,6 +895,7 @@ components:
         reachable: { type: boolean }
         partition_count: { type: integer }
         serving_partition_count: { type: integer }
+        waiting_partition_count: { type: [integer, "null"], description: Partitions that started empty and wait for the other site. }
         document_count: { type: [integer, "null"], format: int64 }
         lock_count: { type: [integer, "null"], format: int64 }
         deferred_write_count: { type: [integer, "null"], format: int64 }

@@ -20,7 +20,7 @@ const metricSelect = /** @type {HTMLSelectElement} */ (getElement("heat-map-metr
 function createCell(partition, metric) {
   const { thresholds, formatValue } = SCALES[metric];
   const level = thresholds.filter((threshold) => partition[metric] >= threshold).length;
-  const cell = createElement("i", partition.leader === null ? "cell leaderless" : `cell level-${level}`);
+  const cell = createElement("i", partition.problem === null ? `cell level-${level}` : "cell leaderless");
   const description = partition.problem ?? `${formatValue(partition[metric])}, led by ${partition.leader}`;
   cell.title = `Partition ${partition.partition}: ${description}`;
   return cell;
@@ -32,7 +32,7 @@ function renderLegend(metric) {
   const entries = [
     ["level-0", "0"],
     ...thresholds.map((threshold, index) => [`level-${index + 1}`, `≥ ${formatValue(threshold)}`]),
-    ["leaderless", "no leader"],
+    ["leaderless", "not serving"],
   ];
   getElement("heat-map-legend").replaceChildren(
     ...entries.map(([className, label]) => createElement("span", "", createElement("i", `cell ${className}`), label)),

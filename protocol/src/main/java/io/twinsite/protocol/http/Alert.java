@@ -10,6 +10,7 @@ public record Alert(Cause cause, String site, String message) {
         DISK_STALLED,
         PARTITION_LEADERLESS,
         PARTITION_BLOCKED,
+        PARTITION_WAITING,
         REPLICA_RECOVERING,
         LINK_STALLED,
         REPLICATION_PAUSED,

@@ -78,6 +78,9 @@ public final class ApiPaths {
     /** POST {@code ?site=} starts making this site, which {@code site} must name, a copy of the other. */
     public static final String SITE_REBUILD = "/v1/site/rebuild";
 
+    /** POST {@code ?site=} makes this site's empty partitions serve; returns a {@link ReplicationControlResult}. */
+    public static final String SITE_SERVE_EMPTY = "/v1/site/serve-empty";
+
     /** GET returns this site's {@link RecoveryProgress}. */
     public static final String SITE_RECOVERY = "/v1/site/recovery";
 

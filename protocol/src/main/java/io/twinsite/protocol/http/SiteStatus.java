@@ -6,16 +6,18 @@ import java.util.List;
  * The state of one site. Counts cover the partitions whose leaders answered.
  *
  * @param reachable whether any of the site's nodes answered
- * @param servingPartitionCount the partitions that have a leader
+ * @param servingPartitionCount the partitions that have a leader and take requests
+ * @param waitingPartitionCount the partitions that started empty and wait for the other site
  * @param conflictCount the records in this site's conflict log
  * @param replication the stream from this site to the other
- * @param worstPartitions partitions without a leader, then those with the highest lag
+ * @param worstPartitions partitions that do not serve, then those with the highest lag
  */
 public record SiteStatus(
         String name,
         boolean reachable,
         int partitionCount,
         int servingPartitionCount,
+        int waitingPartitionCount,
         long documentCount,
         long lockCount,
         long deferredWriteCount,

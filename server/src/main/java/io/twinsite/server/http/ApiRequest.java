@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.twinsite.model.Site;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
@@ -44,6 +45,15 @@ public record ApiRequest(@Nullable Principal principal, Parameters parameters, H
             throw ApiException.ofInvalidRequest("body is invalid: " + exception.getOriginalMessage());
         } catch (IOException exception) {
             throw ApiException.ofInvalidRequest("body is not text: " + exception.getMessage());
+        }
+    }
+
+    /** Throws unless the parameter {@code site} names {@code localSite}, so that a wrong URL changes no other site. */
+    public void requireSite(Site localSite) {
+        Site namedSite = parameters().getValue("site", Site::fromName);
+        if (namedSite != localSite) {
+            throw ApiException.ofInvalidRequest("site must be the answering node's site: site=%s, expected=%s"
+                    .formatted(namedSite.getName(), localSite.getName()));
         }
     }
 }

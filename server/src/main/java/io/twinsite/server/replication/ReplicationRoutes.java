@@ -26,7 +26,7 @@ import io.twinsite.store.api.RecoveryState;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Controls the streams that leave this site, and rebuilds this site from the other. */
+/** Controls the streams that leave this site, and how this site takes its documents from the other. */
 public final class ReplicationRoutes {
     private final Site site;
     private final int partitionCount;
@@ -45,6 +45,7 @@ public final class ReplicationRoutes {
                 createActionRoute(ApiPaths.REPLICATION_REWIND, Action.REWIND),
                 new Route(POST, ApiPaths.REPLICATION_LIMIT, Permission.ADMINISTER, this::limitBandwidth, "bandwidth"),
                 new Route(POST, ApiPaths.SITE_REBUILD, Permission.ADMINISTER, this::rebuildSite, "site"),
+                new Route(POST, ApiPaths.SITE_SERVE_EMPTY, Permission.ADMINISTER, this::serveEmpty, "site"),
                 new Route(GET, ApiPaths.SITE_RECOVERY, Permission.READ, _ -> ApiResponse.ofJson(readProgress())));
     }
 
@@ -63,11 +64,7 @@ public final class ReplicationRoutes {
     }
 
     private ApiResponse rebuildSite(ApiRequest request) {
-        Site namedSite = request.parameters().getValue("site", Site::fromName);
-        if (namedSite != site) {
-            throw ApiException.ofInvalidRequest("site must be the answering node's site: site=%s, expected=%s"
-                    .formatted(namedSite.getName(), site.getName()));
-        }
+        request.requireSite(site);
         for (Site checkedSite : List.of(site, site.getPeer())) {
             SiteResults<StreamReport> reports = commands.collectReports(checkedSite);
             requireComplete(reports, "a rebuild needs every partition of both sites");
@@ -80,6 +77,11 @@ public final class ReplicationRoutes {
             }
         }
         return executeCommand(Action.REBUILD, StreamControls.UNLIMITED);
+    }
+
+    private ApiResponse serveEmpty(ApiRequest request) {
+        request.requireSite(site);
+        return executeCommand(Action.SERVE_EMPTY, StreamControls.UNLIMITED);
     }
 
     private ApiResponse executeCommand(Action action, long bytesPerSecond) {

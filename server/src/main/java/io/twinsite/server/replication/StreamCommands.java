@@ -9,6 +9,7 @@ import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.store.Partition;
 import io.twinsite.store.api.RecoveryState;
 import io.twinsite.store.proposal.CommitListener;
 import io.twinsite.store.replication.OutboundStream;
@@ -31,7 +32,8 @@ final class StreamCommands {
         RESUME,
         LIMIT,
         REWIND,
-        REBUILD
+        REBUILD,
+        SERVE_EMPTY
     }
 
     record Invocation(List<Integer> partitions, Action action, long bytesPerSecond) {}
@@ -70,13 +72,13 @@ final class StreamCommands {
 
     private Completion executeLocally(Invocation invocation) {
         var outcomes = replicas.visitLeaders(
-                invocation.partitions(),
-                (partition, replica) -> startAction(invocation, partition, replica.getOutboundStream()));
+                invocation.partitions(), (partition, replica) -> startAction(invocation, partition, replica));
         outcomes.values().removeIf(outcome -> !Blocking.awaitResult(outcome.succeeded));
         return new Completion(List.copyOf(outcomes.keySet()));
     }
 
-    private Outcome startAction(Invocation invocation, int partition, OutboundStream stream) {
+    private Outcome startAction(Invocation invocation, int partition, Partition replica) {
+        OutboundStream stream = replica.getOutboundStream();
         var outcome = new Outcome();
         StreamControls controls = stream.getControls();
         switch (invocation.action()) {
@@ -93,6 +95,13 @@ final class StreamCommands {
             case REBUILD -> {
                 if (!stream.startRebuild(outcome)) {
                     outcome.succeeded.complete(false);
+                }
+            }
+            case SERVE_EMPTY -> {
+                if (replica.isAwaitingPeer()) {
+                    stream.serveEmpty(outcome);
+                } else {
+                    outcome.succeeded.complete(true);
                 }
             }
         }

@@ -62,6 +62,10 @@ final class NodeMetrics {
                 "Replicas that must catch up before they vote.",
                 status.recoveringReplicaCount());
         addGauge(
+                "waiting_replicas",
+                "Replicas that started empty and wait for the other site.",
+                report.countWaitingReplicas());
+        addGauge(
                 "leaderless_replicas",
                 "Replicas that know no leader.",
                 sumValues(

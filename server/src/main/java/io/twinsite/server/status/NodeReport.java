@@ -63,6 +63,10 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
         return shards.stream().mapToLong(ShardReport::budgetUsedBytes).sum();
     }
 
+    int countWaitingReplicas() {
+        return shards.stream().mapToInt(ShardReport::waitingReplicaCount).sum();
+    }
+
     long getClockSkewMillis() {
         return shards.getFirst().clockSkewMillis();
     }

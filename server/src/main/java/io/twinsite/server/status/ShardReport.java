@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * One shard's state at one instant.
  *
  * @param blockedGroups the replicas that know no leader
+ * @param waitingReplicaCount the replicas, followers too, whose partition started empty and waits for the other site
  * @param budgetUsedBytes what counts against the backlog's disk budget: the mutation logs of followers too
  * @param clockSkewMillis this node's clock minus the median of its site
  */
@@ -27,12 +28,18 @@ public record ShardReport(
         List<BlockedGroup> blockedGroups,
         int replicaCount,
         int recoveringReplicaCount,
+        int waitingReplicaCount,
         ReplicatorStatus replicator,
         Map<StoreCounter, Long> counters,
         long budgetUsedBytes,
         long clockSkewMillis) {
-    /** A partition that the shard leads. */
-    public record LedPartition(int partition, long term, List<Integer> voters, PartitionStatus status) {}
+    /**
+     * A partition that the shard leads.
+     *
+     * @param awaitingPeer see {@link Partition#isAwaitingPeer}
+     */
+    public record LedPartition(
+            int partition, long term, List<Integer> voters, PartitionStatus status, boolean awaitingPeer) {}
 
     /** Why a partition has no leader, according to one of its replicas. */
     public record BlockedGroup(int partition, GroupStatus.BlockedCause cause, List<Integer> awaitedNodes) {}
@@ -43,6 +50,7 @@ public record ShardReport(
         var blockedGroups = new ArrayList<BlockedGroup>();
         int replicaCount = 0;
         int recoveringCount = 0;
+        int waitingCount = 0;
         for (int groupId : shard.getRaft().getGroupIds()) {
             GroupStatus group = requireNonNull(shard.getRaft().getStatus(groupId));
             Partition partition = shard.findPartition(groupId);
@@ -51,12 +59,14 @@ public record ShardReport(
             }
             replicaCount++;
             recoveringCount += group.isRecovering() ? 1 : 0;
+            waitingCount += partition.isAwaitingPeer() ? 1 : 0;
             if (partition.isLeader()) {
                 ledPartitions.add(new LedPartition(
                         groupId,
                         group.term(),
                         group.membership().voters(),
-                        partition.getQueries().getStatus()));
+                        partition.getQueries().getStatus(),
+                        partition.isAwaitingPeer()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
                 blockedGroups.add(new BlockedGroup(groupId, group.blockedCause(), group.awaitedNodes()));
             }
@@ -69,6 +79,7 @@ public record ShardReport(
                 blockedGroups,
                 replicaCount,
                 recoveringCount,
+                waitingCount,
                 shard.getReplicator().getStatus(),
                 counters,
                 shard.getStoreContext().getBacklogBudget().getUsedBytes(),

@@ -21,6 +21,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The reports of one site's nodes, indexed by partition. */
 public final class SiteReport {
@@ -69,6 +70,14 @@ public final class SiteReport {
         return sumPartitions(status -> status.recoveryState() == RecoveryState.NONE ? 0 : 1);
     }
 
+    /** Returns the partitions that started empty and wait for the other site (rule 10). */
+    List<Integer> listWaitingPartitions() {
+        return getLedPartitions().stream()
+                .filter(LedPartition::awaitingPeer)
+                .map(LedPartition::partition)
+                .toList();
+    }
+
     /** Returns whether the leader of every partition answered. */
     boolean isComplete() {
         return leaders.size() == partitionCount;
@@ -93,9 +102,9 @@ public final class SiteReport {
     SiteStatus toSiteStatus() {
         List<PartitionSummary> worstPartitions = summarizePartitions().stream()
                 .filter(partition ->
-                        !reportsByNode.isEmpty() && (partition.leader() == null || partition.backlogCount() > 0))
+                        !reportsByNode.isEmpty() && (partition.problem() != null || partition.backlogCount() > 0))
                 .sorted(Comparator.comparingLong(
-                        partition -> partition.leader() == null ? Long.MIN_VALUE : -partition.lagMillis()))
+                        partition -> partition.problem() != null ? Long.MIN_VALUE : -partition.lagMillis()))
                 .limit(WORST_PARTITION_COUNT)
                 .toList();
         List<NodeStatus> nodes = members.stream()
@@ -107,7 +116,10 @@ public final class SiteReport {
                 site.getName(),
                 !reportsByNode.isEmpty(),
                 partitionCount,
-                leaders.size(),
+                (int) getLedPartitions().stream()
+                        .filter(partition -> describeRefusal(partition) == null)
+                        .count(),
+                listWaitingPartitions().size(),
                 sumPartitions(PartitionStatus::documentCount),
                 sumPartitions(PartitionStatus::lockCount),
                 sumPartitions(PartitionStatus::deferredCount),
@@ -146,12 +158,21 @@ public final class SiteReport {
                 site.getName(),
                 partition,
                 leader.node().toString(),
-                null,
+                describeRefusal(leader.state()),
                 backlog == null ? 0 : backlog.lagMillis(),
                 backlog == null ? 0 : backlog.backlogCount(),
                 status.deferredCount(),
                 status.conflictCount(),
                 status.documentCount());
+    }
+
+    private static @Nullable String describeRefusal(LedPartition partition) {
+        if (partition.awaitingPeer()) {
+            return "started empty, and waits for the other site";
+        }
+        return partition.status().recoveryState() == RecoveryState.REBUILDING
+                ? "is being rebuilt from the other site"
+                : null;
     }
 
     private String describeProblem(int partition) {

@@ -101,17 +101,18 @@ public final class StatusRoutes {
     }
 
     private ApiResponse checkReadiness() {
-        long unreadyReplicaCount = collector.createLocalReport().shards().stream()
+        NodeReport report = collector.createLocalReport();
+        long unreadyReplicaCount = report.shards().stream()
                 .mapToLong(shard -> Math.max(shard.blockedGroups().size(), shard.recoveringReplicaCount()))
                 .sum();
         long unknownLeaderCount = IntStream.of(services.leaders().getLeaderMap().leaders())
                 .filter(leader -> leader == LeaderDirectory.NO_LEADER)
                 .count();
-        if (unreadyReplicaCount > 0 || unknownLeaderCount > 0) {
+        if (unreadyReplicaCount > 0 || report.countWaitingReplicas() > 0 || unknownLeaderCount > 0) {
             throw new ApiException(
                     ProblemCode.UNAVAILABLE,
-                    "the node is not ready: unready_replica_count=%d, unknown_leader_count=%d"
-                            .formatted(unreadyReplicaCount, unknownLeaderCount));
+                    "the node is not ready: unready_replica_count=%d, waiting_replica_count=%d, unknown_leader_count=%d"
+                            .formatted(unreadyReplicaCount, report.countWaitingReplicas(), unknownLeaderCount));
         }
         return ApiResponse.ofJson(Map.of("status", "ready"));
     }

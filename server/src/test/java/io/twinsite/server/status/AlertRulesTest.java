@@ -32,6 +32,8 @@ class AlertRulesTest {
     private List<StreamStatus> backlogs = List.of();
     private List<ShardReport.BlockedGroup> blockedGroups = List.of();
 
+    private boolean isAwaitingPeer;
+    private RecoveryState recoveryState = RecoveryState.NONE;
     private long diskFreeBytes = 500;
     private long clockSkewMillis;
     private double backlogGrowthBytesPerSecond;
@@ -76,6 +78,22 @@ class AlertRulesTest {
             assertThat(alert.cause()).isEqualTo(Cause.PARTITION_BLOCKED);
             assertThat(alert.message()).contains("waiting for east-3", "first_partitions=[1]");
         });
+    }
+
+    @Test
+    void countsWaitingPartitionAsNotServing() {
+        isAwaitingPeer = true;
+
+        assertThat(createSiteReport().toSiteStatus().servingPartitionCount()).isZero();
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.PARTITION_WAITING);
+    }
+
+    @Test
+    void countsRebuildingPartitionAsNotServing() {
+        recoveryState = RecoveryState.REBUILDING;
+
+        assertThat(createSiteReport().toSiteStatus().servingPartitionCount()).isZero();
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.SITES_MERGING);
     }
 
     @Test
@@ -139,7 +157,11 @@ class AlertRulesTest {
                 new ReplicatorStatus.Inbound(0, 0, 0, 0, 0),
                 List.of());
         var partition = new ShardReport.LedPartition(
-                0, 1, List.of(1, 2, 3), new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, RecoveryState.NONE));
+                0,
+                1,
+                List.of(1, 2, 3),
+                new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, recoveryState),
+                isAwaitingPeer);
         return new NodeReport(
                 NODE,
                 new NodeReport.Resources("test", 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES, diskState),
@@ -149,6 +171,7 @@ class AlertRulesTest {
                         blockedGroups,
                         1,
                         0,
+                        isAwaitingPeer ? 1 : 0,
                         replicator,
                         Map.of(),
                         REPLICA_COUNT * replicator.outbound().getBacklogBytes(),

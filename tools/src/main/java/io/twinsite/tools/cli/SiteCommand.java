@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "site", description = "Recover a whole site.")
+@Command(name = "site", description = "Recover a whole site, or let it continue without the other.")
 final class SiteCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -32,7 +32,7 @@ final class SiteCommand {
                     String site,
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output) {
-        try (ApiClient client = clusterOptions.connectToSite(clusterOptions.hasUrl() ? null : site)) {
+        try (ApiClient client = connectToSite(site)) {
             printConsequences(site, client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class));
             confirmation.confirmAction("Each partition of %s refuses requests until it is rebuilt.".formatted(site));
             if (readProgress(client).unreachableCount() == 0) {
@@ -46,6 +46,43 @@ final class SiteCommand {
                     progress,
                     "Rebuilt %s from %s. Check it with `twinsite verify`.".formatted(site, Sites.getPeer(site)));
         }
+    }
+
+    @Command(
+            name = "serve-empty",
+            description = "Make partitions that started empty serve without the other site's documents.")
+    void serveEmpty(
+            @Parameters(
+                            paramLabel = "SITE",
+                            converter = SiteConverter.class,
+                            description = "The site that started empty.")
+                    String site,
+            @Mixin ConfirmationOptions confirmation,
+            @Mixin OutputOptions output) {
+        try (ApiClient client = connectToSite(site)) {
+            ClusterStatus status = client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class);
+            String peer = Sites.getPeer(site);
+            Terminal.printDiagnostic("%d partitions of %s wait for %s, which %s."
+                    .formatted(
+                            status.getSite(site).waitingPartitionCount(),
+                            site,
+                            peer,
+                            status.getSite(peer).reachable()
+                                    ? "answers, so they may soon serve without this command"
+                                    : "does not answer"));
+            confirmation.confirmAction(
+                    ("Until the sites have merged, %s reports documents that only %s holds as absent, and accepts inserts of them."
+                                    + " The merge keeps the newer version, and records the other as a conflict.")
+                            .formatted(site, peer));
+            var result = client.fetchJson(
+                    ApiRequest.post(ApiPaths.SITE_SERVE_EMPTY).setParameter("site", site),
+                    ReplicationControlResult.class);
+            output.printResult(result, "No partition of %s waits for %s any longer.".formatted(site, peer));
+        }
+    }
+
+    private ApiClient connectToSite(String site) {
+        return clusterOptions.connectToSite(clusterOptions.hasUrl() ? null : site);
     }
 
     private static void printConsequences(String site, ClusterStatus status) {
