@@ -5,11 +5,13 @@ import io.twinsite.model.NodeClock;
 /** One process's clocks. The monotonic origin differs on every boot. */
 record SimulatedClock(Scheduler scheduler, SimulatedNode node, long resolutionNanos, long originNanos, long startNanos)
         implements NodeClock {
-    private static final long START_WALL_NANOS = 1_800_000_000_000_000_000L;
+    SimulatedClock {
+        node.getWallClock().recordProcessStart();
+    }
 
     @Override
     public long getWallNanos() {
-        long wallNanos = START_WALL_NANOS + scheduler.getNowNanos() + node.getClockOffsetNanos();
+        long wallNanos = node.getWallClock().getNanos();
         return wallNanos - wallNanos % resolutionNanos;
     }
 

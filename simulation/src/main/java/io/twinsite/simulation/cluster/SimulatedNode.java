@@ -18,10 +18,10 @@ public final class SimulatedNode {
     private final NodeId id;
     private final int index;
     private final SimulatedVolume volume = new SimulatedVolume(this);
+    private final SimulatedWallClock wallClock;
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
-    private long clockOffsetNanos;
     private boolean isEnabled;
     private boolean hadDiskFault;
 
@@ -30,6 +30,7 @@ public final class SimulatedNode {
         this.scheduler = cluster.getScheduler();
         this.id = id;
         this.index = index;
+        this.wallClock = new SimulatedWallClock(scheduler);
         this.disks = NodeDisks.createEmpty(cluster.getSettings());
     }
 
@@ -53,8 +54,8 @@ public final class SimulatedNode {
         return process;
     }
 
-    long getClockOffsetNanos() {
-        return clockOffsetNanos;
+    public SimulatedWallClock getWallClock() {
+        return wallClock;
     }
 
     /** Returns the monotonic clock's origin, which is {@code newOriginNanos} only if the machine was stopped. */
@@ -66,7 +67,7 @@ public final class SimulatedNode {
     }
 
     public void stepClock(long stepNanos) {
-        clockOffsetNanos += stepNanos;
+        wallClock.addOffset(stepNanos);
     }
 
     /** Starts the process if it is not running, and restarts it whenever a storage failure halts it. */
@@ -108,7 +109,7 @@ public final class SimulatedNode {
     /** Does what the server does after a storage failure. One that no fault explains is a bug, and ends the run. */
     void haltProcess(StorageException failure) {
         boolean isCorruption = failure instanceof CorruptionException;
-        if (!(isCorruption ? disks.hasFlippedBit() : hadDiskFault)) {
+        if (!(isCorruption ? disks.hasFlippedBit() : hadDiskFault && InjectedFailures.isDiskError(failure))) {
             throw failure;
         }
         exitProcess();
