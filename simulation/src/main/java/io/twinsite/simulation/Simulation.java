@@ -1,5 +1,7 @@
 package io.twinsite.simulation;
 
+import java.util.stream.IntStream;
+import io.twinsite.model.Key;
 import io.twinsite.simulation.check.Invariants;
 import io.twinsite.simulation.check.Quiescence;
 import io.twinsite.simulation.check.Violation;
@@ -23,6 +25,8 @@ public final class Simulation {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     /** A restored site looks idle until its handshakes arrive, so quiescence must last for several checks. */
     private static final int QUIESCENT_CHECK_COUNT = 4;
+
+    private static final int NEW_KEY_COUNT = 8;
 
     private final Scheduler scheduler;
     private final SimulatedCluster cluster;
@@ -88,6 +92,17 @@ public final class Simulation {
         waitUntilQuiescent();
         invariants.onQuiescence();
         waitUntilRoutingIsChecked();
+        probeCorrectedClocks();
+    }
+
+    // The routing check has outlasted ClockCorrection's settling time, so these writes must have correct timestamps.
+    private void probeCorrectedClocks() {
+        if (cluster.getNodes().stream().anyMatch(node -> node.getWallClock().getLastErrorNanos() > 0)) {
+            workload.startProbes(IntStream.range(0, NEW_KEY_COUNT)
+                    .mapToObj(index -> Key.of("new-" + index))
+                    .toList());
+            waitUntilQuiescent();
+        }
     }
 
     private void waitUntilRoutingIsChecked() {

@@ -1,5 +1,7 @@
 package io.twinsite.simulation;
 
+import static io.twinsite.simulation.ScenarioCluster.hasError;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,36 +44,12 @@ class FullDiskTest {
     /** These documents exceed the room and the reserve together. */
     private static final int DOCUMENT_COUNT = 1000;
 
-    private static final Duration STEP = Duration.ofMillis(10);
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS);
 
-    private final Scheduler scheduler = new Scheduler(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            scheduler,
-            new ClusterSettings(
-                    3,
-                    4,
-                    1,
-                    Duration.ofNanos(1),
-                    new WalOptions(1, 64 << 10, 4),
-                    EngineOptions.createDefault(4, 1).withFlushPolicy(32 << 10, Duration.ofMillis(300)),
-                    32 << 10,
-                    RaftSettings.createDefault(4),
-                    StoreSettings.DEFAULTS,
-                    ReplicatorSettings.DEFAULTS,
-                    CompressionSettings.DEFAULTS));
+    private final SimulatedCluster cluster = scenario.getCluster();
+    private final Scheduler scheduler = cluster.getScheduler();
     private final List<SimulatedNode> eastNodes = cluster.getNodes(EAST);
-
-    @BeforeEach
-    void startCluster() {
-        cluster.getNodes().forEach(SimulatedNode::startProcess);
-        scheduler.runFor(Duration.ofSeconds(8));
-    }
-
-    @AfterEach
-    void stopCluster() {
-        cluster.getNodes().forEach(SimulatedNode::killProcess);
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
@@ -83,7 +61,7 @@ class FullDiskTest {
 
         verifyOnlyPutsAreRefused();
         eastNodes.forEach(node -> node.getVolume().removeLimit());
-        waitUntilQuiescent();
+        scenario.waitUntilQuiescent();
         assertThat(getDocument(DOCUMENT_COUNT - 1)).isInstanceOf(Response.Found.class);
     }
 
@@ -99,8 +77,8 @@ class FullDiskTest {
         assertThat(countLeaderships(fullNode)).isZero();
         assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
         deleteDocuments(DOCUMENT_COUNT);
-        waitUntilQuiescent();
-        waitUntil(() -> countLeaderships(fullNode) > 0);
+        scenario.waitUntilQuiescent();
+        scenario.waitUntil(() -> countLeaderships(fullNode) > 0);
     }
 
     @Test
@@ -108,14 +86,16 @@ class FullDiskTest {
         limitRoom(eastNodes);
         int storedCount = putUntilRefused(EAST);
         assertThat(storedCount).isBetween(1, DOCUMENT_COUNT - 1);
+        scenario.waitUntilQuiescent();
         scheduler.runFor(Duration.ofSeconds(5));
         eastNodes.forEach(node -> node.getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() - 1));
         scheduler.runFor(Duration.ofSeconds(5));
         verifyOnlyPutsAreRefused();
+        scenario.waitUntilQuiescent();
 
         deleteDocuments(storedCount * 2 / 3);
 
-        waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
+        scenario.waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
     }
 
     @Test
@@ -129,7 +109,7 @@ class FullDiskTest {
 
         assertThat(getDocument(0)).isInstanceOf(Response.Found.class);
         eastNodes.forEach(node -> node.getVolume().removeLimit());
-        waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
+        scenario.waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
     }
 
     private void verifyOnlyPutsAreRefused() {
@@ -164,7 +144,7 @@ class FullDiskTest {
 
     private void deleteDocuments(int documentCount) {
         for (int index = 0; index < documentCount; index++) {
-            assertThat(executeRequest(EAST, new Request.Write(createKey(index), new Update.Delete(), Condition.NONE)))
+            assertThat(scenario.executeRequest(EAST, new Request.Write(createKey(index), new Update.Delete(), Condition.NONE)))
                     .isNotInstanceOf(Response.Failure.class);
         }
     }
@@ -172,45 +152,11 @@ class FullDiskTest {
     private Response putDocument(Site site, int index) {
         byte[] body = new byte[BODY_BYTES];
         scheduler.getRandom().nextBytes(body);
-        return executeRequest(site, new Request.Write(createKey(index), new Update.Put(0, body), Condition.NONE));
+        return scenario.executeRequest(site, new Request.Write(createKey(index), new Update.Put(0, body), Condition.NONE));
     }
 
     private Response getDocument(int index) {
-        return executeRequest(EAST, new Request.Get(createKey(index), true));
-    }
-
-    private Response executeRequest(Site site, Request request) {
-        var group = cluster.getGroup(site, request.key());
-        var response = new AtomicReference<Response>();
-        waitUntil(() -> {
-            response.set(null);
-            waitUntil(() -> cluster.findLeader(group).isPresent());
-            cluster.findLeader(group)
-                    .orElseThrow()
-                    .process()
-                    .deliverInput(group.partition(), shard -> shard.submitRequest(request, response::set));
-            waitUntil(() -> response.get() != null);
-            return !hasError(response.get(), ErrorCode.NOT_LEADER) && !hasError(response.get(), ErrorCode.OVERLOADED);
-        });
-        return response.get();
-    }
-
-    private void waitUntilQuiescent() {
-        waitUntil(() -> Quiescence.findBusyGroup(cluster).isEmpty());
-    }
-
-    private void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = scheduler.getNowNanos() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(scheduler.getNowNanos())
-                    .as("time of waiting for the condition")
-                    .isLessThan(deadlineNanos);
-            scheduler.runFor(STEP);
-        }
-    }
-
-    private static boolean hasError(Response response, ErrorCode code) {
-        return response instanceof Response.Failure failure && failure.code() == code;
+        return scenario.executeRequest(EAST, new Request.Get(createKey(index), true));
     }
 
     private static Key createKey(int index) {

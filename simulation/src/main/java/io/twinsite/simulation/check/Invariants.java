@@ -26,6 +26,7 @@ public final class Invariants implements Invariant {
                 new LockExclusion(cluster.getScheduler(), history),
                 new LockDeadline(cluster, history),
                 new Convergence(cluster, history),
+                new ClockCorrection(cluster, history),
                 new FeedCopies(cluster, history),
                 routing);
     }

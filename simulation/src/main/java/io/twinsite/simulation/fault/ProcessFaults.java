@@ -37,6 +37,7 @@ final class ProcessFaults {
                 new Fault(
                         "site_clock_step",
                         node -> stepClocks(cluster.getNodes(node.getId().site()))),
+                new Fault("cluster_clock_step", _ -> stepClocks(cluster.getNodes())),
                 new Fault(
                         "rewind",
                         node -> runOnLeader(

@@ -78,7 +78,12 @@ public final class Workload {
     public void startProbes(int partitionCount) {
         var keysByPartition = new TreeMap<Integer, Key>();
         keys.forEach(key -> keysByPartition.put(key.getPartition(partitionCount), key));
-        for (var key : keysByPartition.values()) {
+        startProbes(List.copyOf(keysByPartition.values()));
+    }
+
+    /** Writes each of {@code probeKeys} from every client, and retries until each write is acknowledged. */
+    public void startProbes(List<Key> probeKeys) {
+        for (var key : probeKeys) {
             clients.forEach(client -> new Probe(client, key).sendUntilAcknowledged());
         }
     }
