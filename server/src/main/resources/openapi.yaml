@@ -609,6 +609,7 @@ components:
             - backlog_budget
             - disk_low
             - disk_full
+            - data_lost
         site: { type: string }
         message: { type: string }
     Change:

@@ -10,6 +10,7 @@ public enum FrameKind {
     RPC_REQUEST(4),
     RPC_RESPONSE(5),
     SPACE_REPORT(6),
+    RECORD_REPAIR(7),
     RUNNING_TIME(9);
 
     private static final FrameKind[] KINDS = values();

@@ -7,6 +7,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.node.clock.ClockExchange;
 import io.twinsite.node.clock.SiteClock;
+import io.twinsite.node.repair.RecordRepairer;
 import io.twinsite.node.replication.PartitionChangeSource;
 import io.twinsite.node.replication.PartitionTargetStore;
 import io.twinsite.node.routing.Announcement;
@@ -57,6 +58,7 @@ public final class Shard implements AutoCloseable {
     private final ClockExchange clockExchange;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
+    private final RecordRepairer recordRepairer;
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -98,6 +100,7 @@ public final class Shard implements AutoCloseable {
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
         siteSpace = new SiteSpace(settings.self(), clock, transport);
         spaceAdmission = new SpaceAdmission(siteSpace, raft);
+        recordRepairer = new RecordRepairer(settings.self(), environment, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
@@ -176,6 +179,8 @@ public final class Shard implements AutoCloseable {
             replicator.receive(sender.number(), buffer, 0, length);
         } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
             siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
+        } else if (kind == FrameKind.RECORD_REPAIR) {
+            recordRepairer.receiveFrame(sender, buffer, length);
         } else if (kind == FrameKind.ANNOUNCEMENT) {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement);
@@ -227,6 +232,7 @@ public final class Shard implements AutoCloseable {
         storeContext.tick();
         replicator.tick();
         announcer.tick();
+        recordRepairer.tick();
         if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
             siteSpace.sendReportIfDue();
         }
@@ -234,6 +240,7 @@ public final class Shard implements AutoCloseable {
 
     /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
     public void flush() {
+        recordRepairer.flush();
         replicator.flush();
         storeContext.flush();
         raft.flush();
@@ -269,6 +276,10 @@ public final class Shard implements AutoCloseable {
         return storeContext;
     }
 
+    public RecordRepairer getRecordRepairer() {
+        return recordRepairer;
+    }
+
     public SiteClock getSiteClock() {
         return siteClock;
     }
@@ -289,6 +300,7 @@ public final class Shard implements AutoCloseable {
         public StateMachine openStateMachine(int groupId, ReplicatedLog log) {
             var partition = new Partition(groupId, storeContext, log);
             partitions[groupId] = partition;
+            recordRepairer.addReplica(groupId, partition.getRecords());
             return partition;
         }
 

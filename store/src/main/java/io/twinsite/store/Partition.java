@@ -14,6 +14,7 @@ import io.twinsite.store.api.WriteEvidence;
 import io.twinsite.store.proposal.CommitListener;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.recovery.FirstHandshake;
+import io.twinsite.store.repair.ReplicaRecords;
 import io.twinsite.store.replication.InboundStream;
 import io.twinsite.store.replication.OutboundStream;
 import io.twinsite.store.shard.ShardContext;
@@ -28,6 +29,7 @@ public final class Partition implements StateMachine {
     private final AppliedState state;
     private final Snapshots snapshots;
     private final PartitionQueries queries;
+    private final ReplicaRecords records;
     private @Nullable PartitionLeader leader;
 
     /** Opens the replica of partition {@code index} from the shard's storage. */
@@ -35,6 +37,7 @@ public final class Partition implements StateMachine {
         this.log = log;
         this.state = new AppliedState(index, context);
         this.snapshots = new Snapshots(state);
+        this.records = new ReplicaRecords(state, log);
         this.queries = new ReplicaQueries(
                 state, key -> leader != null && leader.getLocks().isLockQueued(key));
     }
@@ -62,6 +65,15 @@ public final class Partition implements StateMachine {
         }
     }
 
+    /** Deletes a document of which no intact copy is reachable, and answers with {@link Response.Written}. */
+    public void acceptLoss(Key key, Consumer<Response> callback) {
+        if (isServing()) {
+            requireLeader().acceptLoss(key, callback);
+        } else {
+            callback.accept(Replies.NOT_LEADER);
+        }
+    }
+
     /** Runs {@code action} when this leader's changes so far have committed or were abandoned, which may be at once. */
     public void runAfterCommit(Runnable action) {
         if (leader == null) {
@@ -69,6 +81,10 @@ public final class Partition implements StateMachine {
         } else {
             leader.getState().addCommitListener(CommitListener.ofEitherOutcome(action));
         }
+    }
+
+    public ReplicaRecords getRecords() {
+        return records;
     }
 
     public PartitionQueries getQueries() {
@@ -122,7 +138,7 @@ public final class Partition implements StateMachine {
     @Override
     public void onLeadershipAcquired(long term) {
         state.getClock().addProcessUptime(log.getRecoveredIndex());
-        leader = new PartitionLeader(state, log);
+        leader = new PartitionLeader(state, log, records);
     }
 
     @Override

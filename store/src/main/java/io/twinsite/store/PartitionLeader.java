@@ -1,7 +1,9 @@
 package io.twinsite.store;
 
 import io.twinsite.model.Document;
+import io.twinsite.model.Key;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -24,6 +26,9 @@ import io.twinsite.store.recovery.MergeCoordinator;
 import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.recovery.StreamIdentity;
+import io.twinsite.store.repair.DamageGuard;
+import io.twinsite.store.repair.LossAcceptor;
+import io.twinsite.store.repair.ReplicaRecords;
 import io.twinsite.store.replication.InboundStream;
 import io.twinsite.store.replication.MutationResolver;
 import io.twinsite.store.replication.OutboundStream;
@@ -55,12 +60,14 @@ final class PartitionLeader {
     private final LockManager locks;
     private final MergeState merge;
     private final StaleReadGuard staleReadGuard;
+    private final DamageGuard damageGuard;
+    private final LossAcceptor lossAcceptor;
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
     private final InboundStream inboundStream;
     private final OutboundStream outboundStream;
 
-    PartitionLeader(AppliedState committed, ReplicatedLog log) {
+    PartitionLeader(AppliedState committed, ReplicatedLog log, ReplicaRecords records) {
         context = committed.getContext();
         state = new LeaderState(committed, log);
         replies = new Replies(state);
@@ -72,15 +79,25 @@ final class PartitionLeader {
         var identity = new StreamIdentity(state);
         merge = new MergeState(state);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
+        damageGuard = new DamageGuard(state, documents, merge, records, this::submit);
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
-        locks = new LockManager(
-                new LockServices(state, replies, clock, documents, localWriter, resolver::resolveMutation));
+        locks = new LockManager(new LockServices(
+                state, replies, clock, documents, localWriter, damageGuard, resolver::resolveMutation));
+        lossAcceptor = new LossAcceptor(state, documents, clock, locks, damageGuard);
         conflictPurger = new ConflictPurger(state, replies);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
         var firstHandshake = new FirstHandshake(state);
         inboundStream = new InboundStream(
-                state, documents, resolver, locks, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
+                state,
+                documents,
+                damageGuard,
+                resolver,
+                locks,
+                mergeCoordinator,
+                staleReadGuard,
+                dictionaries,
+                firstHandshake);
         outboundStream =
                 new OutboundStream(state, identity, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
         context.getBacklogBudget().addLeader(committed.getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
@@ -117,14 +134,15 @@ final class PartitionLeader {
             return;
         }
         state.limitEntrySize();
-        switch (request) {
-            case Request.Write write -> locks.submitWrite(write, callback);
-            case Request.Get get ->
-                replies.confirmLeadership(
-                        isConfirmed -> callback.accept(isConfirmed ? readDocument(get) : Replies.NOT_LEADER));
-            case Request.Lock lock -> locks.lockDocument(lock, callback);
-            case Request.Unlock unlock -> replies.sendResult(callback, locks.unlockDocument(unlock));
+        try {
+            executeRequest(request, callback);
+        } catch (DamagedDocumentException _) {
+            damageGuard.holdRequest(request, callback);
         }
+    }
+
+    void acceptLoss(Key key, Consumer<Response> callback) {
+        replies.sendResult(callback, lossAcceptor.deleteLostDocument(key));
     }
 
     void close() {
@@ -132,7 +150,32 @@ final class PartitionLeader {
         state.close();
         locks.close();
         staleReadGuard.close();
+        damageGuard.close();
         conflictPurger.close();
+    }
+
+    // Invariant: a request reads its document before it has any effect, so one that meets damage can be repeated.
+    private void executeRequest(Request request, Consumer<Response> callback) {
+        switch (request) {
+            case Request.Write write -> locks.submitWrite(write, callback);
+            case Request.Get get -> replies.confirmLeadership(isConfirmed -> answerRead(get, isConfirmed, callback));
+            case Request.Lock lock -> {
+                var _ = state.getContent(lock.key());
+                locks.lockDocument(lock, callback);
+            }
+            case Request.Unlock unlock -> replies.sendResult(callback, locks.unlockDocument(unlock));
+        }
+    }
+
+    private void answerRead(Request.Get get, boolean isConfirmed, Consumer<Response> callback) {
+        Response response;
+        try {
+            response = isConfirmed ? readDocument(get) : Replies.NOT_LEADER;
+        } catch (DamagedDocumentException _) {
+            damageGuard.holdRequest(get, callback);
+            return;
+        }
+        callback.accept(response);
     }
 
     private Response.@Nullable Failure findRefusal(Request request) {

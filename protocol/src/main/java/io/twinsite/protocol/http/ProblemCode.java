@@ -22,6 +22,8 @@ public enum ProblemCode {
     PRECONDITION_FAILED(412),
     TOO_LARGE(413),
     LOCKED(423),
+    /** The stored document is damaged, and no identical copy is reachable. */
+    DATA_LOST(500),
     OVERLOADED(503),
     UNAVAILABLE(503),
     DISK_FULL(507),

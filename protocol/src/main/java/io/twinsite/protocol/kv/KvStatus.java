@@ -23,6 +23,8 @@ public final class KvStatus {
     public static final int UNKNOWN_COMMAND = 0x81;
     public static final int NOT_SUPPORTED = 0x83;
 
+    /** The stored document is damaged, and no identical copy is reachable. */
+    public static final int INTERNAL_ERROR = 0x84;
     /** The request had no effect and may be retried. */
     public static final int TEMPORARY_FAILURE = 0x86;
 

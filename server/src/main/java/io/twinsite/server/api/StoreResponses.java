@@ -48,6 +48,7 @@ final class StoreResponses {
             case AMBIGUOUS -> ProblemCode.AMBIGUOUS;
             case OVERLOADED -> ProblemCode.OVERLOADED;
             case DISK_FULL -> ProblemCode.DISK_FULL;
+            case DATA_LOST -> ProblemCode.DATA_LOST;
             case TOO_LARGE -> ProblemCode.TOO_LARGE;
             case FORBIDDEN -> ProblemCode.FORBIDDEN;
             case PATH_EXISTS, PATH_MISMATCH -> ProblemCode.INVALID_STATE;

@@ -3,14 +3,18 @@ package io.twinsite.server.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.node.Shard;
+import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.NodeServices;
+import io.twinsite.server.http.ApiException;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.PartitionQueries;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
@@ -26,6 +30,8 @@ import java.util.stream.Stream;
  */
 public final class LocalReplicas {
     private static final long TIME_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final Duration REPAIR_RETRY_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_REPAIR_ATTEMPTS = 100;
 
     private final NodeServices services;
     private final List<Semaphore> shardPermits;
@@ -72,9 +78,9 @@ public final class LocalReplicas {
         partitions.stream()
                 .collect(Collectors.groupingBy(this::getShardIndex))
                 .forEach((shardIndex, shardPartitions) -> {
-                    Iterator<Integer> remaining = shardPartitions.iterator();
-                    while (remaining.hasNext()) {
-                        results.putAll(runTask(shardIndex, shard -> visitForTimeSlice(shard, remaining, visitor)));
+                    var remaining = new ArrayDeque<>(shardPartitions);
+                    while (!remaining.isEmpty()) {
+                        runTask(shardIndex, shard -> visitForTimeSlice(shard, remaining, visitor, results));
                     }
                 });
         if (results.isEmpty()) {
@@ -83,21 +89,40 @@ public final class LocalReplicas {
         return results;
     }
 
+    // A partition leaves the queue only with its result, so a task that met damage continues there.
     private static <T> Map<Integer, T> visitForTimeSlice(
-            Shard shard, Iterator<Integer> partitions, BiFunction<Integer, Partition, T> visitor) {
-        var results = new HashMap<Integer, T>();
+            Shard shard,
+            Queue<Integer> partitions,
+            BiFunction<Integer, Partition, T> visitor,
+            Map<Integer, T> results) {
         long startNanos = System.nanoTime();
         do {
-            int partition = partitions.next();
+            int partition = partitions.element();
             Partition replica = shard.findPartition(partition);
             if (replica != null && replica.isLeader()) {
                 results.put(partition, visitor.apply(partition, replica));
             }
-        } while (partitions.hasNext() && System.nanoTime() - startNanos < TIME_SLICE_NANOS);
+            partitions.remove();
+        } while (!partitions.isEmpty() && System.nanoTime() - startNanos < TIME_SLICE_NANOS);
         return results;
     }
 
     private <T> T runTask(int shardIndex, Function<Shard, T> task) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return runTaskOnce(shardIndex, task);
+            } catch (DamagedDocumentException exception) {
+                if (attempt == MAX_REPAIR_ATTEMPTS) {
+                    throw new ApiException(
+                            ProblemCode.DATA_LOST,
+                            "%s has a damaged document: %s".formatted(services.self(), exception.getMessage()));
+                }
+                Blocking.sleepFor(REPAIR_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private <T> T runTaskOnce(int shardIndex, Function<Shard, T> task) {
         Semaphore permit = shardPermits.get(shardIndex);
         permit.acquireUninterruptibly();
         try {

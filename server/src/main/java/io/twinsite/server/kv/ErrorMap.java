@@ -49,6 +49,11 @@ final class ErrorMap {
                         "support",
                         "Twinsite does not support expiry (TTL), paths inside the body, or array and counter operations"),
                 describeStatus(
+                        KvStatus.INTERNAL_ERROR,
+                        "EINTERNAL",
+                        "internal",
+                        "The document is damaged, and no intact copy is reachable; the request had no effect"),
+                describeStatus(
                         KvStatus.TEMPORARY_FAILURE,
                         "ETMPFAIL",
                         "temp",

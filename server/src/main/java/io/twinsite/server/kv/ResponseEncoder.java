@@ -98,6 +98,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable AttributeLookup lookup, boo
             case NOT_LEADER -> KvStatus.NOT_MY_PARTITION;
             case AMBIGUOUS -> KvStatus.AMBIGUOUS;
             case OVERLOADED, DISK_FULL -> KvStatus.TEMPORARY_FAILURE;
+            case DATA_LOST -> KvStatus.INTERNAL_ERROR;
             case TOO_LARGE -> KvStatus.TOO_LARGE;
             case INVALID -> KvStatus.INVALID;
             case FORBIDDEN -> KvStatus.NO_ACCESS;

@@ -14,6 +14,7 @@ import io.twinsite.server.peer.PeerIdentity;
 import io.twinsite.server.peer.PeerLane;
 import io.twinsite.server.peer.PeerListener;
 import io.twinsite.server.peer.Sockets;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -93,6 +94,8 @@ public final class ShardRunner implements PeerListener {
         eventLoop.execute(() -> deliverInput(() -> {
             try {
                 result.complete(function.apply(shard));
+            } catch (DamagedDocumentException e) {
+                result.completeExceptionally(e);
             } catch (StorageException e) {
                 throw e;
             } catch (RuntimeException e) {

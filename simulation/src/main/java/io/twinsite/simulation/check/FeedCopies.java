@@ -5,6 +5,7 @@ import io.twinsite.model.Version;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.api.Change;
 import io.twinsite.store.api.ChangeCursor;
 import java.util.HashMap;
@@ -32,7 +33,11 @@ final class FeedCopies implements Invariant {
     public void onTimeElapsed(long elapsedNanos) {
         for (var group : cluster.getGroups()) {
             if (history.isIntact(group.site())) {
-                cluster.findLeader(group).ifPresent(this::readPage);
+                try {
+                    cluster.findLeader(group).ifPresent(this::readPage);
+                } catch (DamagedDocumentException _) {
+                    cluster.getScheduler().addCoverage("feed.damaged_pages", 1);
+                }
             }
         }
     }

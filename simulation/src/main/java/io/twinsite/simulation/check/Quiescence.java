@@ -48,7 +48,8 @@ public final class Quiescence {
                 && status.trimmedSequence() == status.lastSequence()
                 && status.lockCount() + status.deferredCount() + status.missingBodyCount() == 0
                 && status.recoveryState() == RecoveryState.NONE
-                && listBusyStreams(leader).isEmpty();
+                && listBusyStreams(leader).isEmpty()
+                && listMembers(cluster, leader).stream().allMatch(Replica::hasIntactDocuments);
     }
 
     private static List<ReplicatorStatus.StreamStatus> listBusyStreams(Replica replica) {

@@ -139,6 +139,8 @@ public final class NodeProcess {
                         "store." + counter.name().toLowerCase(Locale.ROOT),
                         shard.getStoreContext().getCounters().getCount(counter));
             }
+            scheduler.addCoverage(
+                    "repair.records", shard.getRecordRepairer().getStatus().repairedRecordCount());
             shard.close();
         }
         dictionaries.close();

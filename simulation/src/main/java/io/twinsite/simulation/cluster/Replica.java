@@ -5,6 +5,7 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Mutation;
 import io.twinsite.node.Shard;
 import io.twinsite.raft.GroupStatus;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.ConflictFilter;
@@ -52,6 +53,16 @@ public record Replica(GroupId group, SimulatedNode node, NodeProcess process, Pa
             position = page.nextPosition();
         }
         return documents;
+    }
+
+    /** Reads every document, which also starts the repair of the first damaged one. */
+    public boolean hasIntactDocuments() {
+        try {
+            listDocuments();
+            return true;
+        } catch (DamagedDocumentException _) {
+            return false;
+        }
     }
 
     public List<ConflictRecord> listConflicts() {

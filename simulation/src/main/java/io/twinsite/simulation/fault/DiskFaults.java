@@ -7,16 +7,19 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Faults of one node's disk. */
 final class DiskFaults {
     private static final int MAX_OPERATIONS_BEFORE_ERROR = 40;
+    private static final int MAX_SEGMENT_FAULTS = 32;
     private static final int THRESHOLD_MARGIN_BYTES = 4 << 10;
 
     private final SimulatedCluster cluster;
@@ -34,6 +37,8 @@ final class DiskFaults {
                 new Fault("empty_disk", node -> wipeNodes(List.of(node))),
                 new Fault("old_disk", node -> loseData(List.of(node), backups::restoreNode)),
                 new Fault("bit_flip", node -> loseData(List.of(node), SimulatedNode::flipLogBit)),
+                new Fault("segment_bit_flips", node -> damageSegments(node, MemoryDisk::flipRandomBit)),
+                new Fault("segment_read_errors", node -> damageSegments(node, MemoryDisk::failRandomSector)),
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
                 new Fault("full_disk", node -> fillDisks(List.of(node))),
@@ -94,12 +99,23 @@ final class DiskFaults {
 
     private boolean isCaughtUp(Replica replica) {
         return !replica.getRaftStatus().isRecovering()
+                && replica.hasIntactDocuments()
                 && (replica.partition().isLeader()
                         || cluster.findLeader(replica.group()).stream()
                                 .flatMap(leader -> leader.getRaftStatus().followers().stream())
                                 .anyMatch(follower -> follower.nodeId()
                                                 == replica.node().getId().number()
                                         && follower.isCaughtUp()));
+    }
+
+    // Most of a segment is garbage, so it takes several faults to hit a live record.
+    private Runnable damageSegments(SimulatedNode node, BiConsumer<MemoryDisk, RandomGenerator> damage) {
+        return loseData(List.of(node), _ -> {
+            var random = cluster.getScheduler().getRandom();
+            for (int count = random.nextInt(MAX_SEGMENT_FAULTS); count >= 0; count--) {
+                damage.accept(node.getDisks().engine().segmentDisk(), random);
+            }
+        });
     }
 
     private static Runnable failSync(SimulatedNode node) {

@@ -32,5 +32,7 @@ public enum ErrorCode {
     /** An attribute value is not JSON, or is an unknown macro. */
     VALUE_INVALID,
     /** The attribute is {@code _vv}, or its name starts with a dollar sign. */
-    READ_ONLY_ATTRIBUTE
+    READ_ONLY_ATTRIBUTE,
+    /** The stored document is damaged, and no identical copy is reachable. */
+    DATA_LOST
 }

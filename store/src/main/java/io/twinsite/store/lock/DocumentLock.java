@@ -1,9 +1,11 @@
 package io.twinsite.store.lock;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -185,9 +187,18 @@ final class DocumentLock {
     }
 
     private boolean drainBatch(BackgroundQueue backgroundQueue) {
-        while (canDrain() && backgroundQueue.hasBudget()) {
-            landWrite(queue.removeHead());
-            grantQueuedLockIfNext();
+        if (canDrain()) {
+            services.damageGuard().requireDrainable(key);
+        }
+        try {
+            while (canDrain() && backgroundQueue.hasBudget()) {
+                landWrite(queue.removeHead());
+                grantQueuedLockIfNext();
+            }
+        } catch (DamagedDocumentException exception) {
+            // An entry has left the queue without its effect, so the batch must not be repeated.
+            state.getLog().reportDamage(String.valueOf(exception.getMessage()));
+            return false;
         }
         queue.discardReadAhead();
         saveRecord();
@@ -215,7 +226,11 @@ final class DocumentLock {
         if (holderWrite == null
                 || position >= holderWrite.endPosition()
                 || !services.localWriter().isBlindWrite(local.write())) {
-            return services.localWriter().applyWrite(local.write(), arrivalTimestamp);
+            try {
+                return services.localWriter().applyWrite(local.write(), arrivalTimestamp);
+            } catch (DamagedDocumentException _) {
+                return services.damageGuard().createFailure(key);
+            }
         }
         long timestamp = cap == null
                 ? holderWrite.getLoserTimestamp(position, arrivalTimestamp)
@@ -237,12 +252,18 @@ final class DocumentLock {
         if (metadata.deleted()) {
             return Failures.ofNotFound(key);
         }
+        Content content;
+        try {
+            content = state.getBodyDecoder().decodeContent(state.getContent(key));
+        } catch (DamagedDocumentException _) {
+            return services.damageGuard().createFailure(key);
+        }
         lockRecord.token = createToken();
         lockRecord.expiryNanos = clock.logReading() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
         startExpiryTimer();
         state.addValue(HeaderField.LOCK_COUNT, 1);
         state.getContext().countEvent(StoreCounter.LOCKS_GRANTED);
-        var content = state.getBodyDecoder().decodeContent(state.getContent(key));
+
         return new Response.LockGranted(lockRecord.token, new Document(key, metadata, content));
     }
 

@@ -6,6 +6,7 @@ import io.twinsite.store.document.LocalWriter;
 import io.twinsite.store.document.PartitionClock;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
+import io.twinsite.store.repair.DamageGuard;
 import java.util.function.Consumer;
 
 /**
@@ -19,4 +20,5 @@ public record LockServices(
         PartitionClock partitionClock,
         DocumentWriter documents,
         LocalWriter localWriter,
+        DamageGuard damageGuard,
         Consumer<Mutation> mutationResolver) {}

@@ -1,11 +1,14 @@
 package io.twinsite.store.proposal;
 
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.shard.BackgroundQueue;
+import java.time.Duration;
 
 /** Runs a leader's long job in batches on the shard's background queue, and waits for their commit if memory is short. */
 public final class BatchTask {
 
     private static final int MIN_PIPELINED_BATCHES = 2;
+    private static final Duration REPAIR_RETRY_INTERVAL = Duration.ofMillis(50);
 
     private final LeaderState state;
     private final Job job;
@@ -16,7 +19,11 @@ public final class BatchTask {
     /** The work of a task. */
     @FunctionalInterface
     public interface Job {
-        /** Works while {@code queue} has budget, and returns whether work remains. */
+        /**
+         * Works while {@code queue} has budget, and returns whether work remains.
+         *
+         * @throws DamagedDocumentException only between items; the batch runs again later
+         */
         boolean runBatch(BackgroundQueue queue);
     }
 
@@ -41,6 +48,14 @@ public final class BatchTask {
         }
     }
 
+    private void retryAfterRepair() {
+        isQueued = true;
+        state.startTimer(REPAIR_RETRY_INTERVAL.toNanos(), () -> {
+            isQueued = false;
+            queueBatch();
+        });
+    }
+
     private void runBatch() {
         isQueued = false;
         if (state.isClosed()) {
@@ -48,7 +63,12 @@ public final class BatchTask {
         }
         // A leadership transfer completes only when the log stops growing.
         if (!state.getLog().isTransferringLeadership()) {
-            hasWork = job.runBatch(state.getContext().getBackgroundQueue());
+            try {
+                hasWork = job.runBatch(state.getContext().getBackgroundQueue());
+            } catch (DamagedDocumentException _) {
+                retryAfterRepair();
+                return;
+            }
             if (hasWork) {
                 uncommittedBatchCount++;
                 state.addCommitListener(() -> {

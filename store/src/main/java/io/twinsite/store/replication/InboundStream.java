@@ -16,6 +16,7 @@ import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
 import io.twinsite.store.recovery.StaleReadGuard;
+import io.twinsite.store.repair.DamageGuard;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.state.HeaderField;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 public final class InboundStream {
     private final LeaderState state;
     private final DocumentWriter documents;
+    private final DamageGuard damageGuard;
     private final MutationResolver resolver;
     private final LockManager locks;
     private final MergeCoordinator mergeCoordinator;
@@ -40,7 +42,7 @@ public final class InboundStream {
     /**
      * The answer to a metadata read.
      *
-     * @param cas 0 for an absent document; {@link Condition#LOCK_SENTINEL} for one that is locked or has a queue. In both
+     * @param cas 0 for an absent document; {@link Condition#LOCK_SENTINEL} for one that is locked, damaged or has a queue. In both
      *     cases the version and the vector are empty
      */
     public record Metadata(Version version, VersionVector vector, long cas) {
@@ -50,6 +52,7 @@ public final class InboundStream {
     public InboundStream(
             LeaderState state,
             DocumentWriter documents,
+            DamageGuard damageGuard,
             MutationResolver resolver,
             LockManager locks,
             MergeCoordinator mergeCoordinator,
@@ -58,6 +61,7 @@ public final class InboundStream {
             FirstHandshake firstHandshake) {
         this.state = state;
         this.documents = documents;
+        this.damageGuard = damageGuard;
         this.resolver = resolver;
         this.locks = locks;
         this.mergeCoordinator = mergeCoordinator;
@@ -117,11 +121,8 @@ public final class InboundStream {
 
     public Metadata readMetadata(Key key) {
         state.getContext().countEvent(StoreCounter.METADATA_READS);
-        if (locks.isBlocked(key)) {
-            return Metadata.LOCKED;
-        }
-        var current = documents.getMetadata(key);
-        return new Metadata(current.version(), current.vector(), current.cas());
+        var current = locks.isBlocked(key) ? null : damageGuard.findResolvableMetadata(key);
+        return current == null ? Metadata.LOCKED : new Metadata(current.version(), current.vector(), current.cas());
     }
 
     /** Commits {@code resolution}, or returns false if the CAS has changed or the document is locked or has a queue. */
@@ -164,7 +165,7 @@ public final class InboundStream {
             mergeCoordinator.handleControl(mutation);
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
             dictionaries.receiveDictionary(mutation);
-        } else if (locks.isBlocked(mutation.key())) {
+        } else if (locks.isBlocked(mutation.key()) || damageGuard.findResolvableMetadata(mutation.key()) == null) {
             locks.deferMutation(mutation);
         } else {
             resolver.resolveMutation(mutation);

@@ -2,6 +2,7 @@ package io.twinsite.store.state;
 
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.PartitionStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,11 @@ public final class Snapshots {
         return new SnapshotExport() {
             @Override
             public byte @Nullable [] readChunk(int targetBytes) {
-                return export.hasNextChunk() ? export.readNextChunk(targetBytes) : null;
+                try {
+                    return export.hasNextChunk() ? export.readNextChunk(targetBytes) : null;
+                } catch (DamagedDocumentException _) {
+                    return new byte[0];
+                }
             }
 
             @Override

@@ -1,0 +1,116 @@
+package io.twinsite.store.repair;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.StoredDocument;
+import io.twinsite.store.state.AppliedState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's document records, as the source and the target of repairs. A repair needs no leader and no entry. */
+public final class ReplicaRecords {
+    private final AppliedState state;
+    private final ReplicatedLog log;
+    private final DocumentTable documents;
+    private final Map<Long, RecordRepair> repairByPosition = new HashMap<>();
+    private LongConsumer waitListener = _ -> {};
+    private LongConsumer outcomeListener = _ -> {};
+
+    public ReplicaRecords(AppliedState state, ReplicatedLog log) {
+        this.state = state;
+        this.log = log;
+        this.documents = state.getStorage().getDocuments();
+    }
+
+    /** {@code listener} receives each position for whose repair a request starts to wait. */
+    public void setWaitListener(LongConsumer listener) {
+        waitListener = listener;
+    }
+
+    /** See {@link DocumentTable#pollDamagedPosition}. */
+    public OptionalLong pollDamagedPosition() {
+        return documents.pollDamagedPosition();
+    }
+
+    /** Returns the repair of {@code position}, which the caller must continue until it ends. */
+    public RecordRepair startRepair(long position) {
+        return repairByPosition.computeIfAbsent(position, _ -> new RecordRepair(this, state.getStorage(), position));
+    }
+
+    public MetadataCopy readMetadataCopy(long position) {
+        var metadataByKey = new TreeMap<Key, DocumentMetadata>();
+        for (StoredDocument document : documents.inspectPosition(position)) {
+            if (document.key() != null && document.metadata() != null) {
+                metadataByKey.put(document.key(), document.metadata());
+            }
+        }
+        return new MetadataCopy(getRecoveryEpoch(), getTrustedIndex(), metadataByKey);
+    }
+
+    /** Returns the content of exactly {@code version} with a raw body, or null if this replica has no intact copy. */
+    public @Nullable Content readContentCopy(Key key, Version version) {
+        // An unfinished snapshot import may hold documents without their dictionaries.
+        if (state.getStorage().getAppliedIndex() == 0) {
+            return null;
+        }
+        for (StoredDocument document : documents.inspectPosition(ScanOrder.getPosition(key))) {
+            if (Objects.equals(key, document.key())
+                    && document.metadata() != null
+                    && document.metadata().version().equals(version)
+                    && document.content() != null) {
+                return state.getBodyDecoder().decodeContent(document.content());
+            }
+        }
+        return null;
+    }
+
+    /** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
+    void setOutcomeListener(LongConsumer listener) {
+        outcomeListener = listener;
+    }
+
+    void requestRepair(long position) {
+        waitListener.accept(position);
+    }
+
+    boolean isLost(long position) {
+        RecordRepair repair = repairByPosition.get(position);
+        return repair != null && repair.isLost();
+    }
+
+    /** Tells the repair of {@code key} its name, which the damage may have taken. */
+    void nameKey(Key key) {
+        RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
+        if (repair != null) {
+            repair.nameKey(key);
+        }
+    }
+
+    void onRepairEnded(long position) {
+        repairByPosition.remove(position);
+        outcomeListener.accept(position);
+    }
+
+    void onDocumentLost(long position) {
+        outcomeListener.accept(position);
+    }
+
+    long getRecoveryEpoch() {
+        return log.getRecoveryEpoch();
+    }
+
+    /** Returns the applied index, or 0 for a damaged replica, which may have applied a part of the next entry. */
+    long getTrustedIndex() {
+        return log.isDamaged() ? 0 : state.getStorage().getAppliedIndex();
+    }
+}
