@@ -1,5 +1,10 @@
 package io.twinsite.node.replication;
 
+import io.twinsite.store.api.Response;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import io.twinsite.replicator.api.TargetStore;
+import io.twinsite.model.StreamOffer;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
@@ -57,6 +62,13 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     long clockOffsetNanos;
     boolean linkStalled;
 
+    /** While false, this site answers handshakes but starts none. */
+    boolean isRemoteLeaderKnown = true;
+
+    /** Makes this site ignore requests for the reverse sequence from its next leadership on, as release 0.1.1 does. */
+    boolean isEarlierRelease;
+
+
     private final PartitionPair pair;
     private final Site site;
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -67,6 +79,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     private Replicator replicator;
     private long recoveryEpoch;
     private boolean hasGroupRestarted;
+    private boolean isProofRequired;
     private long recordedSequence;
 
     /** A null {@code body} means a delete. */
@@ -121,6 +134,11 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
         return hasGroupRestarted ? 0 : Long.MAX_VALUE;
     }
 
+    @Override
+    public boolean isProofRequired() {
+        return isProofRequired;
+    }
+
     Partition getPartition() {
         return partition;
     }
@@ -151,6 +169,21 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
                 ? new Update.Delete()
                 : new Update.Put(0, (BODY_PREFIX + body).getBytes(StandardCharsets.UTF_8));
         partition.submit(new Request.Write(Key.of(key), update, Condition.NONE), _ -> {});
+    }
+
+    /** Returns a list that receives the answer: a body, an error code or the name of the response's type. */
+    List<String> submitRequest(Request request) {
+        var answers = new ArrayList<String>();
+        partition.submit(request, response -> answers.add(describeResponse(response)));
+        return answers;
+    }
+
+    private static String describeResponse(Response response) {
+        return switch (response) {
+            case Response.Found found -> decodeBody(found.document().content());
+            case Response.Failure failure -> failure.code().name();
+            default -> response.getClass().getSimpleName();
+        };
     }
 
     void lockDocument(String key, Duration duration) {
@@ -208,6 +241,16 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
         startLeadership(backup);
     }
 
+    /** Starts a new Raft history on empty disks. */
+    void wipeDisks() {
+        isProofRequired = true;
+        restoreBackup(createEmptyBackup());
+    }
+
+    void serveEmpty() {
+        partition.getOutboundStream().serveEmpty(() -> {});
+    }
+
     private void startLeadership(Backup backup) {
         partition.onLeadershipLost();
         completeReads(false);
@@ -240,7 +283,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
                 this,
                 pair.random,
                 (_, frame) -> outgoingFrames.add(frame),
-                _ -> REMOTE_NODE);
+                _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
         context = new ShardContext(
                 site,
                 this,
@@ -248,14 +291,27 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
                 pair.storeSettings,
                 engine.getShard(0),
                 new DictionaryRegistry(COMPRESSION, Runnable::run),
-                ClusterVersion.createLatest(),
+                new ClusterVersion(isEarlierRelease ? ClusterVersion.V1 : ClusterVersion.LATEST),
                 _ -> recordCommittedWrites());
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0]);
         partition.onLeadershipAcquired(partition.getAppliedIndex());
+        TargetStore target = new PartitionTargetStore(partition, () -> true);
         replicator.startPartition(
-                0, new PartitionChangeSource(partition), new PartitionTargetStore(partition, () -> true));
+                0, new PartitionChangeSource(partition), isEarlierRelease ? omitReverseSequence(target) : target);
+    }
+
+    private static TargetStore omitReverseSequence(TargetStore target) {
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (arguments != null && arguments[0] instanceof StreamOffer offer && offer.requestsReverseSequence()) {
+                arguments[0] = new StreamOffer(
+                        offer.streamId(), offer.verifiedStreamId(), offer.branchId(), 0, offer.trimmedSequence());
+            }
+            return method.invoke(target, arguments);
+        };
+        return (TargetStore)
+                Proxy.newProxyInstance(TargetStore.class.getClassLoader(), new Class<?>[] {TargetStore.class}, handler);
     }
 
     // Reading the log also finds the deferred writes that land after their client's leader has gone.

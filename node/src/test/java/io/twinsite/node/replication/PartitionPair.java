@@ -1,5 +1,7 @@
 package io.twinsite.node.replication;
 
+import io.twinsite.store.api.Request;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
@@ -63,6 +65,23 @@ final class PartitionPair {
         }
         assertThat(east.readDocuments().entrySet())
                 .containsExactlyElementsOf(west.readDocuments().entrySet());
+    }
+
+    /** Submits {@code request} to {@code host} in each turn of {@code duration}, and returns the answers in order. */
+    List<String> submitRepeatedly(PartitionHost host, Request request, Duration duration) {
+        var answers = new ArrayList<List<String>>();
+        for (long remaining = duration.dividedBy(TURN); remaining > 0; remaining--) {
+            answers.add(host.submitRequest(request));
+            advanceTime(TURN);
+        }
+        return answers.stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns the reason and the loser's body of each conflict record at both sites. */
+    List<String> describeConflicts() {
+        return Stream.concat(east.listConflicts().stream(), west.listConflicts().stream())
+                .map(conflict -> conflict.reason() + " " + PartitionHost.decodeBody(conflict.loserContent()))
+                .toList();
     }
 
     private void runTurn(PartitionHost host, PartitionHost peer) {

@@ -39,7 +39,7 @@ class RestoredSiteTest {
         pair.waitUntilConverged();
 
         assertThat(intact.readDocuments().get("pallet").body()).isEqualTo("second");
-        assertThat(describeConflicts()).containsExactly("RECOVERY forgotten");
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
         assertThat(restored.getQueries().getConflictLogLossMillis()).isPositive();
         assertThat(intact.getQueries().getConflictLogLossMillis()).isZero();
     }
@@ -56,7 +56,21 @@ class RestoredSiteTest {
         restored.failOver();
         pair.waitUntilConverged();
 
-        assertThat(describeConflicts()).containsExactly("RECOVERY forgotten");
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    @Test
+    void recordsForgottenVersionIfPeerOpensItsStreamLate() {
+        restoreWithLinkCut(false);
+        intact.isRemoteLeaderKnown = false;
+        restored.writeDocument("pallet", "new");
+
+        pair.setLinkStalled(false);
+        pair.advanceTime(Duration.ofSeconds(5));
+        intact.isRemoteLeaderKnown = true;
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
     }
 
     @Test
@@ -68,7 +82,7 @@ class RestoredSiteTest {
         restored.writeDocument("pallet", "new");
         pair.waitUntilConverged();
 
-        assertThat(describeConflicts()).containsExactly("OTHER_SITE unsent");
+        assertThat(pair.describeConflicts()).containsExactly("OTHER_SITE unsent");
     }
 
     @ParameterizedTest
@@ -77,11 +91,8 @@ class RestoredSiteTest {
         restoreWithLinkCut(isOwnWriteForgotten);
         pair.setLinkStalled(false);
 
-        var answers = new ArrayList<String>();
-        for (int index = 0; index < 250; index++) {
-            restored.getPartition().submit(READ, response -> answers.add(describeResponse(response)));
-            pair.advanceTime(Duration.ofMillis(20));
-        }
+
+        List<String> answers = pair.submitRepeatedly(restored, READ, Duration.ofSeconds(5));
 
         assertThat(answers).hasSize(250).containsOnly("OVERLOADED", "forgotten").endsWith("forgotten");
     }
@@ -129,7 +140,7 @@ class RestoredSiteTest {
         pair.waitUntilConverged();
 
         assertThat(intact.readDocuments()).isEmpty();
-        assertThat(describeConflicts()).containsExactly("RECOVERY old");
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY old");
     }
 
     private Backup createBackup() {
@@ -147,28 +158,12 @@ class RestoredSiteTest {
     }
 
     private List<String> submitAndAdvance(Request request) {
-        var answers = new ArrayList<String>();
-        restored.getPartition().submit(request, response -> answers.add(describeResponse(response)));
+        List<String> answers = restored.submitRequest(request);
         pair.advanceTime(Duration.ofMillis(200));
         return answers;
     }
 
-    private List<String> describeConflicts() {
-        return Stream.concat(restored.listConflicts().stream(), intact.listConflicts().stream())
-                .map(conflict -> conflict.reason() + " " + PartitionHost.decodeBody(conflict.loserContent()))
-                .toList();
-    }
-
     private static Request createDelete(Condition condition) {
         return new Request.Write(Key.of("other"), new Update.Delete(), condition);
-    }
-
-    private static String describeResponse(Response response) {
-        return switch (response) {
-            case Response.Found found ->
-                PartitionHost.decodeBody(found.document().content());
-            case Response.Failure failure -> failure.code().name();
-            default -> response.getClass().getSimpleName();
-        };
     }
 }

@@ -1,5 +1,6 @@
 package io.twinsite.store.recovery;
 
+import org.jspecify.annotations.Nullable;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.store.api.ErrorCode;
@@ -12,10 +13,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /**
- * Keeps a partition that started empty from serving until it holds what the other site held (rule 10).
+ * Delays a leadership's first outbound handshake until it is known whether this side went backward (rule 10).
  *
- * <p>The durable proof is the partition's first logged branch. The handshake that logs it is delayed until the other
- * site's stream has arrived up to the sequence in its answer, or until a merge has started, which has its own refusals.
+ * <p>Only the other site's offer reveals that this side has forgotten writes which it had received. A write that was
+ * sent before that offer could replace one of them without a conflict record.
+ *
+ * <p>A partition that started empty also does not serve until it holds what the other site held.
+ * The durable proof is its first logged branch. The handshake that logs it waits until the other site's stream has
+ * arrived up to the sequence in its answer, or until a merge has started, which has its own refusals.
  * experiments/empty-partition-model shows why the handshake alone is not enough.
  */
 public final class FirstHandshake {
@@ -28,7 +33,10 @@ public final class FirstHandshake {
 
     private final LeaderState state;
     private boolean hasAcceptedOffer;
-    private long answerCount;
+    private boolean isPollScheduled;
+    private @Nullable PendingHandshake pendingHandshake;
+
+    private record PendingHandshake(StreamPosition position, Runnable completion) {}
 
     public FirstHandshake(LeaderState state) {
         this.state = state;
@@ -43,42 +51,55 @@ public final class FirstHandshake {
         return isAwaited(state.getCommitted().getHeader(), state.getLog());
     }
 
-    /** Returns whether {@code header} is that of a partition which is being rebuilt, and was empty before. */
+    /** Returns whether {@code header} is that of a partition which is being rebuilt because it started empty. */
     public static boolean isAwaitingCopy(ToLongFunction<HeaderField> header) {
-        boolean hasCopyBegun = header.applyAsLong(HeaderField.MERGE_RECEIVE_STEP) != MergeStep.WAITING;
         return header.applyAsLong(HeaderField.RECOVERY_STATE) == RecoveryState.REBUILDING.getCode()
-                && header.applyAsLong(hasCopyBegun ? HeaderField.COPY_START_CHANGE : HeaderField.CHANGE_SEQUENCE) == 0;
+                && StreamIdentity.hasStartedEmpty(header.applyAsLong(HeaderField.OUTBOUND_STREAM_ID));
     }
 
+    /** Signals that this side's checkpoint was compared with the other site's log. */
     public void recordAcceptedOffer() {
         hasAcceptedOffer = true;
+        if (pendingHandshake != null) {
+            schedulePoll(0);
+        }
     }
 
     /** Runs {@code completion} once the handshake that {@code position} answers may complete, unless another follows. */
     public void scheduleCompletion(StreamPosition position, Runnable completion) {
-        pollCompletion(++answerCount, position, completion);
+        pendingHandshake = new PendingHandshake(position, completion);
+        pollCompletion();
     }
 
-    private void pollCompletion(long answerNumber, StreamPosition position, Runnable completion) {
-        if (answerNumber != answerCount) {
+    private void pollCompletion() {
+        PendingHandshake handshake = pendingHandshake;
+        if (handshake == null || !hasAcceptedOffer) {
             return;
         }
-        if (mayComplete(position)) {
-            completion.run();
+        if (isAwaitingStream(handshake.position())) {
+            schedulePoll(POLL_INTERVAL_NANOS);
         } else {
-            state.startTimer(POLL_INTERVAL_NANOS, () -> pollCompletion(answerNumber, position, completion));
+            pendingHandshake = null;
+            handshake.completion().run();
         }
     }
 
-    private boolean mayComplete(StreamPosition position) {
-        if (!isAwaited(state)
-                || RecoveryState.fromCode(state.getValue(HeaderField.RECOVERY_STATE))
-                        .hasLostHistory()) {
-            return true;
+    private void schedulePoll(long delayNanos) {
+        if (!isPollScheduled) {
+            isPollScheduled = true;
+            state.startTimer(delayNanos, () -> {
+                isPollScheduled = false;
+                pollCompletion();
+            });
         }
-        // An earlier release reports no sequence, but its offer reveals every write that it has trimmed.
-        return position.hasReverseSequence()
-                ? state.getValue(HeaderField.CHECKPOINT) >= position.reverseSequence()
-                : hasAcceptedOffer;
+    }
+
+    // An earlier release reports no sequence, but its offer reveals every write that it has trimmed.
+    private boolean isAwaitingStream(StreamPosition position) {
+        return isAwaited(state)
+                && !RecoveryState.fromCode(state.getValue(HeaderField.RECOVERY_STATE))
+                        .hasLostHistory()
+                && position.hasReverseSequence()
+                && state.getValue(HeaderField.CHECKPOINT) < position.reverseSequence();
     }
 }

@@ -62,13 +62,15 @@ public final class MergeCoordinator {
         boolean isEmpty = FirstHandshake.isAwaited(state)
                 || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0 && !merge.isMerging());
         requestMerge(
-                knownStreamId, isEmpty || merge.isRebuilding() ? RecoveryState.REBUILDING : RecoveryState.RECOVERING);
+                knownStreamId,
+                isEmpty || merge.isRebuilding() ? RecoveryState.REBUILDING : RecoveryState.RECOVERING,
+                isEmpty || FirstHandshake.isAwaitingCopy(state::getValue));
     }
 
     /** Makes the partition a copy of the other site's. Returns false, and does nothing, during another kind of merge. */
     public boolean startRebuild() {
         if (!merge.isMerging()) {
-            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.REBUILDING);
+            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.REBUILDING, FirstHandshake.isAwaited(state));
         }
         return merge.isRebuilding();
     }
@@ -76,7 +78,7 @@ public final class MergeCoordinator {
     /** Turns the rebuild of a partition that started empty into a merge, during which it can serve. */
     public void abandonFirstCopy() {
         if (FirstHandshake.isAwaitingCopy(state::getValue)) {
-            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.RECOVERING);
+            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.RECOVERING, false);
         }
     }
 
@@ -149,7 +151,7 @@ public final class MergeCoordinator {
         }
     }
 
-    private void requestMerge(long knownStreamId, RecoveryState recoveryState) {
+    private void requestMerge(long knownStreamId, RecoveryState recoveryState, boolean hasStartedEmpty) {
         long earlierTimestamp = merge.isMerging() && !merge.isIntactSide()
                 ? state.getValue(HeaderField.RETAINED_TIMESTAMP)
                 : Long.MAX_VALUE;
@@ -159,7 +161,7 @@ public final class MergeCoordinator {
         if (merge.isPeerStreamReplaced()) {
             merge.markPeerStreamReplaced(false);
         }
-        identity.replaceStream(knownStreamId);
+        identity.replaceStream(knownStreamId, hasStartedEmpty);
         raiseVerdictFloors();
         state.getContext().countEvent(StoreCounter.STREAMS_REPLACED);
         merge.setRecoveryState(recoveryState);
@@ -273,7 +275,7 @@ public final class MergeCoordinator {
                     }
                 });
         if (!hasMore) {
-            if (merge.isRebuilding() && copyStart == 0) {
+            if (FirstHandshake.isAwaitingCopy(state::getValue)) {
                 // A node that started empty may have learned the cluster version only after the merge began.
                 setVersion2Value(
                         HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());

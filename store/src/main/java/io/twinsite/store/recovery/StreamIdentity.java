@@ -21,6 +21,9 @@ public final class StreamIdentity {
     /** The value of {@link HeaderField#BRANCH_LIMIT} while the logged branch's leader may still append. */
     private static final long NO_LIMIT = 0;
 
+    /** Set in the ID of a stream that replaces another because the partition started empty, and clear in any other. */
+    private static final long STARTED_EMPTY_FLAG = 1;
+
     private final LeaderState state;
     private final long branchId;
 
@@ -41,6 +44,10 @@ public final class StreamIdentity {
                                 state.getContext().getWallNanos()));
             }
         }
+    }
+
+    static boolean hasStartedEmpty(long streamId) {
+        return (streamId & STARTED_EMPTY_FLAG) != 0;
     }
 
     /** Returns the committed stream ID. */
@@ -113,9 +120,10 @@ public final class StreamIdentity {
     }
 
     /** Takes a stream ID above both the present one and {@code knownStreamId}, which fences them at the target. */
-    void replaceStream(long knownStreamId) {
+    void replaceStream(long knownStreamId, boolean hasStartedEmpty) {
         long highestId = Math.max(knownStreamId, state.getValue(HeaderField.OUTBOUND_STREAM_ID));
-        state.setValue(HeaderField.OUTBOUND_STREAM_ID, createIdAfter(highestId));
+        long streamId = createIdAfter(highestId) & ~STARTED_EMPTY_FLAG;
+        state.setValue(HeaderField.OUTBOUND_STREAM_ID, hasStartedEmpty ? streamId | STARTED_EMPTY_FLAG : streamId);
         state.setValue(HeaderField.STREAM_START, getLoggedBranchEnd());
         state.setValue(HeaderField.RECOVERY_EPOCH, state.getLog().getRecoveryEpoch());
     }

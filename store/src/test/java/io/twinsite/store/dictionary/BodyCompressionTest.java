@@ -1,5 +1,6 @@
 package io.twinsite.store.dictionary;
 
+import io.twinsite.model.StreamOffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Content;
@@ -106,6 +107,8 @@ class BodyCompressionTest {
     void sendsDictionaryAheadOfBacklogToWipedTarget() {
         long lastSequence = east.getStatus().lastSequence();
         var stream = east.getPartition().getOutboundStream();
+        east.getPartition().getInboundStream().openStream(new StreamOffer(0, 0, 1, 0, 0), _ -> {});
+        east.runUntilIdle();
         stream.verifyPosition(new StreamPosition(0, StreamPosition.NO_BRANCH, 0), _ -> {});
         east.runUntilIdle();
 
