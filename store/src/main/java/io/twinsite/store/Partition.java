@@ -91,6 +91,11 @@ public final class Partition implements StateMachine {
                 || FirstHandshake.isAwaitingCopy(state.getHeader()::getValue);
     }
 
+    /** Returns this leader's count of documents and tombstones that are dated in the future, or null if it is unknown. */
+    public @Nullable Long getFutureVersionCount() {
+        return requireLeader().getClock().getFutureVersionCount();
+    }
+
     public boolean isLeader() {
         return leader != null;
     }

@@ -53,6 +53,7 @@ final class PartitionLeader {
     private final LeaderState state;
     private final Replies replies;
     private final LockManager locks;
+    private final PartitionClock clock;
     private final MergeState merge;
     private final StaleReadGuard staleReadGuard;
     private final ConflictPurger conflictPurger;
@@ -64,7 +65,7 @@ final class PartitionLeader {
         context = committed.getContext();
         state = new LeaderState(committed, log);
         replies = new Replies(state);
-        var clock = new PartitionClock(state);
+        clock = new PartitionClock(state);
         var documents = new DocumentWriter(state);
         var conflicts = new ConflictWriter(state);
         var dictionaries = new PartitionDictionaries(state);
@@ -89,6 +90,10 @@ final class PartitionLeader {
 
     LeaderState getState() {
         return state;
+    }
+
+    PartitionClock getClock() {
+        return clock;
     }
 
     LockManager getLocks() {
