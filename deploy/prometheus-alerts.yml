@@ -98,6 +98,31 @@ groups:
           summary: "{{ $labels.node }} measures a clock skew of {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#clock_skew
 
+      - alert: TwinsiteClockStep
+        expr: max by (site) (abs(twinsite_clock_step_seconds)) > 5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.site }} ignores a step of its clocks by {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#clock_step
+
+      # Only NaN differs from itself.
+      - alert: TwinsiteClocksDisagree
+        expr: count by (site) (twinsite_clock_step_seconds != twinsite_clock_step_seconds) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "No majority of the clocks at {{ $labels.site }} agrees."
+          runbook: docs/runbook.md#clocks_disagree
+
+      - alert: TwinsiteFutureVersions
+        expr: sum by (site) (twinsite_future_versions > 0) > 0
+        for: 1m
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $value }} documents at {{ $labels.site }} have versions in the future."
+          runbook: docs/runbook.md#future_versions
+
       - alert: TwinsiteFutureTimestamps
         expr: sum by (site) (increase(twinsite_store_future_timestamps_total[5m])) > 0
         labels: { severity: warning }

@@ -395,6 +395,19 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/ReplicationControlResult" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/site/accept-time:
+    post:
+      operationId: acceptTime
+      summary: Follow a large step of this site's clocks
+      x-permission: administer
+      parameters:
+        - { name: site, in: query, required: true, description: Must name this node's site., schema: { enum: [east, west] } }
+      responses:
+        "200":
+          description: A majority of the site's nodes made the step; the others follow them.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ClockAcceptance" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/site/recovery:
     get:
       operationId: getRecoveryProgress
@@ -620,6 +633,8 @@ components:
             - replication_lagging
             - sites_merging
             - clock_skew
+            - clock_step
+            - clocks_disagree
             - backlog_budget
             - disk_low
             - disk_full
@@ -641,6 +656,20 @@ components:
       type: object
       properties:
         offset_millis: { type: integer, format: int64 }
+    ClockAcceptance:
+      type: object
+      properties:
+        site: { enum: [east, west] }
+        step_millis: { type: integer, format: int64, description: The largest step that a node made. }
+    ClockSummary:
+      type: object
+      properties:
+        step_millis:
+          type: [integer, "null"]
+          format: int64
+          description: The site's time minus the time that dates writes. Null if no majority of the clocks is known to agree.
+        purges_stopped: { type: boolean }
+        future_version_count: { type: [integer, "null"], format: int64, description: Null if unknown. }
     ClusterStatus:
       type: object
       properties:
@@ -741,6 +770,7 @@ components:
         name: { type: string }
         reachable: { type: boolean }
         version: { type: string }
+        cluster_version: { type: [integer, "null"], description: The version of the formats that the node writes. }
         uptime_millis: { type: [integer, "null"], format: int64 }
         leader_count: { type: [integer, "null"] }
         replica_count: { type: [integer, "null"] }
@@ -901,6 +931,7 @@ components:
         deferred_write_count: { type: [integer, "null"], format: int64 }
         conflict_count: { type: [integer, "null"], format: int64 }
         replication: { $ref: "#/components/schemas/ReplicationSummary" }
+        clocks: { $ref: "#/components/schemas/ClockSummary" }
         worst_partitions: { type: array, items: { $ref: "#/components/schemas/PartitionSummary" } }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
     Vector:

@@ -66,6 +66,7 @@ interface SiteStatus {
   deferred_write_count: number;
   conflict_count: number;
   replication: ReplicationSummary;
+  clocks: { future_version_count: number | null };
   nodes: NodeStatus[];
 }
 

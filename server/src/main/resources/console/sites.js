@@ -56,6 +56,7 @@ function createSiteCard(site) {
     Locks: formatFigure(site, site.lock_count),
     "Deferred writes": formatFigure(site, site.deferred_write_count),
     Conflicts: formatFigure(site, site.conflict_count),
+    "Future versions": formatFigure(site, site.clocks.future_version_count),
   });
   const table = createElement(
     "table",

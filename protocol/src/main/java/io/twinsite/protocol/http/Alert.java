@@ -18,6 +18,8 @@ public record Alert(Cause cause, String site, String message) {
         REPLICATION_LAGGING,
         SITES_MERGING,
         CLOCK_SKEW,
+        CLOCK_STEP,
+        CLOCKS_DISAGREE,
         BACKLOG_BUDGET,
         DISK_LOW,
         DISK_FULL

@@ -81,6 +81,9 @@ public final class ApiPaths {
     /** POST {@code ?site=} makes this site's empty partitions serve; returns a {@link ReplicationControlResult}. */
     public static final String SITE_SERVE_EMPTY = "/v1/site/serve-empty";
 
+    /** POST {@code ?site=} makes this site follow a large step of its clocks; returns a {@link ClockAcceptance}. */
+    public static final String SITE_ACCEPT_TIME = "/v1/site/accept-time";
+
     /** GET returns this site's {@link RecoveryProgress}. */
     public static final String SITE_RECOVERY = "/v1/site/recovery";
 

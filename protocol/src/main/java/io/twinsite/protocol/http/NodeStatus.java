@@ -3,6 +3,7 @@ package io.twinsite.protocol.http;
 /**
  * The state of one node. If it is not {@code reachable}, {@code version} is empty and every number is unknown.
  *
+ * @param clusterVersion the version of the formats that the node writes, which rises when an upgrade has finished
  * @param recoveringReplicaCount the replicas that are still catching up or replaying their log
  * @param processCpuMillis user and system CPU time since the process started
  * @param linkSentBytes replication bytes sent to the other site since the process started
@@ -12,6 +13,7 @@ public record NodeStatus(
         String name,
         boolean reachable,
         String version,
+        int clusterVersion,
         long uptimeMillis,
         int leaderCount,
         int replicaCount,
@@ -29,6 +31,6 @@ public record NodeStatus(
     }
 
     public static NodeStatus ofUnreachable(String name) {
-        return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     }
 }

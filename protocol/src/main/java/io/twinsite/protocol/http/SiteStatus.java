@@ -23,6 +23,7 @@ public record SiteStatus(
         long deferredWriteCount,
         long conflictCount,
         ReplicationSummary replication,
+        ClockSummary clocks,
         List<PartitionSummary> worstPartitions,
         List<NodeStatus> nodes)
         implements PartialReport {

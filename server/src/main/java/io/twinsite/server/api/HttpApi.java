@@ -52,6 +52,7 @@ public final class HttpApi {
         routes.addAll(new StatusRoutes(services, statusCollector, health).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());
         routes.addAll(new ReplicationRoutes(services, router, replicas).getRoutes());
+        routes.addAll(new ClockRoutes(services).getRoutes());
         routes.addAll(membership.getRoutes(health::findStalledNodes));
         routes.addAll(new SiteListRoutes(services).getRoutes());
         routes.addAll(new FaultRoutes(services).getRoutes());

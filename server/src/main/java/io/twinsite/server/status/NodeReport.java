@@ -1,11 +1,13 @@
 package io.twinsite.server.status;
 
 import io.twinsite.node.NodeId;
+import io.twinsite.node.clock.ClockStatus;
 import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.LinkStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +21,14 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
     public record DiskState(
             boolean full, long reserveBytes, @Nullable Long secondsUntilFull) {}
 
-    /** The state of the process and its disk. */
+    /**
+     * The state of the process and its disk.
+     *
+     * @param clusterVersion 0 before 0.2.0, which knows only version 1
+     */
     public record Resources(
             String version,
+            int clusterVersion,
             long uptimeMillis,
             long processCpuMillis,
             long heapUsedBytes,
@@ -55,6 +62,10 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
         return shards.stream().flatMap(shard -> shard.ledPartitions().stream());
     }
 
+    Stream<ClockStatus> streamClocks() {
+        return shards.stream().map(ShardReport::clocks).filter(Objects::nonNull);
+    }
+
     long sumBacklogBytes() {
         return streamBacklogs().mapToLong(StreamStatus::backlogBytes).sum();
     }
@@ -76,6 +87,7 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
                 node.toString(),
                 true,
                 resources.version(),
+                Math.max(1, resources.clusterVersion()),
                 resources.uptimeMillis(),
                 (int) streamLedPartitions().count(),
                 shards.stream().mapToInt(ShardReport::replicaCount).sum(),

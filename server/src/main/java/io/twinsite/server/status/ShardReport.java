@@ -3,6 +3,7 @@ package io.twinsite.server.status;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.node.Shard;
+import io.twinsite.node.clock.ClockStatus;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.store.Partition;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's state at one instant.
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
  * @param blockedGroups the replicas that know no leader
  * @param waitingReplicaCount the replicas, followers too, whose partition started empty and waits for the other site
  * @param budgetUsedBytes what counts against the backlog's disk budget: the mutation logs of followers too
- * @param clockSkewMillis this node's clock minus the median of its site
+ * @param clockSkewMillis this node's clock minus the time of its site
+ * @param clocks null before 0.2.0
  */
 public record ShardReport(
         List<LedPartition> ledPartitions,
@@ -32,14 +35,21 @@ public record ShardReport(
         ReplicatorStatus replicator,
         Map<StoreCounter, Long> counters,
         long budgetUsedBytes,
-        long clockSkewMillis) {
+        long clockSkewMillis,
+        @Nullable ClockStatus clocks) {
     /**
      * A partition that the shard leads.
      *
      * @param awaitingPeer see {@link Partition#isAwaitingPeer}
+     * @param futureVersionCount see {@link Partition#getFutureVersionCount}
      */
     public record LedPartition(
-            int partition, long term, List<Integer> voters, PartitionStatus status, boolean awaitingPeer) {}
+            int partition,
+            long term,
+            List<Integer> voters,
+            PartitionStatus status,
+            boolean awaitingPeer,
+            @Nullable Long futureVersionCount) {}
 
     /** Why a partition has no leader, according to one of its replicas. */
     public record BlockedGroup(int partition, GroupStatus.BlockedCause cause, List<Integer> awaitedNodes) {}
@@ -66,7 +76,8 @@ public record ShardReport(
                         group.term(),
                         group.membership().voters(),
                         partition.getQueries().getStatus(),
-                        partition.isAwaitingPeer()));
+                        partition.isAwaitingPeer(),
+                        partition.getFutureVersionCount()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
                 blockedGroups.add(new BlockedGroup(groupId, group.blockedCause(), group.awaitedNodes()));
             }
@@ -83,6 +94,7 @@ public record ShardReport(
                 shard.getReplicator().getStatus(),
                 counters,
                 shard.getStoreContext().getBacklogBudget().getUsedBytes(),
-                shard.getClockSkewMillis());
+                shard.getClockSkewMillis(),
+                shard.getSiteClock().getStatus());
     }
 }

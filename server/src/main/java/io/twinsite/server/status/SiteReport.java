@@ -125,6 +125,7 @@ public final class SiteReport {
                 sumPartitions(PartitionStatus::deferredCount),
                 sumPartitions(PartitionStatus::conflictCount),
                 ReplicationEstimates.summarizeReplication(this),
+                ClockSummaries.summarizeSite(this),
                 worstPartitions,
                 nodes);
     }

@@ -47,6 +47,7 @@ public final class StatusCollector {
         var storage = services.storage();
         var resources = new NodeReport.Resources(
                 VERSION,
+                storage.getClusterVersion().getActiveVersion(),
                 ManagementFactory.getRuntimeMXBean().getUptime(),
                 ProcessHandle.current()
                         .info()

@@ -18,6 +18,7 @@ import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ChangeJson;
+import io.twinsite.protocol.http.ClockAcceptance;
 import io.twinsite.protocol.http.ClockOffset;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.ConflictExportLine;
@@ -102,6 +103,7 @@ class OpenApiTest {
     @ValueSource(
             classes = {
                 ChangeJson.class,
+                ClockAcceptance.class,
                 ClockOffset.class,
                 ClusterStatus.class,
                 ConflictExportLine.class,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
+import io.twinsite.node.clock.ClockStatus;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.ReplicationSummary;
@@ -34,6 +35,8 @@ class AlertRulesTest {
 
     private boolean isAwaitingPeer;
     private RecoveryState recoveryState = RecoveryState.NONE;
+    private ClockStatus clocks = new ClockStatus(0L, true);
+    private Long futureVersionCount = 0L;
     private long diskFreeBytes = 500;
     private long clockSkewMillis;
     private double backlogGrowthBytesPerSecond;
@@ -94,6 +97,30 @@ class AlertRulesTest {
 
         assertThat(createSiteReport().toSiteStatus().servingPartitionCount()).isZero();
         assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.SITES_MERGING);
+    }
+
+    @Test
+    void distinguishesUnacceptedStepFromDisagreeingClocks() {
+        clocks = new ClockStatus(-5001L, false);
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.CLOCK_STEP);
+
+        clocks = new ClockStatus(null, false);
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.CLOCKS_DISAGREE);
+    }
+
+    @Test
+    void reportsFutureVersionCountAsUnknownUnlessEveryLeaderKnowsIt() {
+        assertThat(createSiteReport().toSiteStatus().clocks().futureVersionCount())
+                .isZero();
+
+        futureVersionCount = null;
+        assertThat(createSiteReport().toSiteStatus().clocks().futureVersionCount())
+                .isNull();
+
+        futureVersionCount = 0L;
+        blockedGroups = List.of(new ShardReport.BlockedGroup(1, GroupStatus.BlockedCause.AWAITING_REPORTS, List.of(3)));
+        assertThat(createSiteReport().toSiteStatus().clocks().futureVersionCount())
+                .isNull();
     }
 
     @Test
@@ -161,10 +188,11 @@ class AlertRulesTest {
                 1,
                 List.of(1, 2, 3),
                 new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, recoveryState),
-                isAwaitingPeer);
+                isAwaitingPeer,
+                futureVersionCount);
         return new NodeReport(
                 NODE,
-                new NodeReport.Resources("test", 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES, diskState),
+                new NodeReport.Resources("test", 2, 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES, diskState),
                 new NodeReport.Rates(0, backlogGrowthBytesPerSecond, REPLICA_COUNT * backlogGrowthBytesPerSecond, 0),
                 List.of(new ShardReport(
                         List.of(partition),
@@ -175,6 +203,7 @@ class AlertRulesTest {
                         replicator,
                         Map.of(),
                         REPLICA_COUNT * replicator.outbound().getBacklogBytes(),
-                        clockSkewMillis)));
+                        clockSkewMillis,
+                        clocks)));
     }
 }

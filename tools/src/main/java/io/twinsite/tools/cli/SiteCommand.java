@@ -2,6 +2,7 @@ package io.twinsite.tools.cli;
 
 import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ClockAcceptance;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.RecoveryProgress;
 import io.twinsite.protocol.http.ReplicationControlResult;
@@ -33,7 +34,7 @@ final class SiteCommand {
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output) {
         try (ApiClient client = connectToSite(site)) {
-            printConsequences(site, client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class));
+            printConsequences(site, fetchStatus(client));
             confirmation.confirmAction("Each partition of %s refuses requests until it is rebuilt.".formatted(site));
             if (readProgress(client).unreachableCount() == 0) {
                 waitForMerges(client, "partitions finished an earlier merge");
@@ -60,7 +61,7 @@ final class SiteCommand {
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output) {
         try (ApiClient client = connectToSite(site)) {
-            ClusterStatus status = client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class);
+            ClusterStatus status = fetchStatus(client);
             String peer = Sites.getPeer(site);
             Terminal.printDiagnostic("%d partitions of %s wait for %s, which %s."
                     .formatted(
@@ -79,6 +80,39 @@ final class SiteCommand {
                     ReplicationControlResult.class);
             output.printResult(result, "No partition of %s waits for %s any longer.".formatted(site, peer));
         }
+    }
+
+    @Command(
+            name = "accept-time",
+            description = "Make a site follow a large step of its clocks without the other site's agreement.")
+    void acceptTime(
+            @Parameters(
+                            paramLabel = "SITE",
+                            converter = SiteConverter.class,
+                            description = "The site whose clocks are right.")
+                    String site,
+            @Mixin ConfirmationOptions confirmation,
+            @Mixin OutputOptions output) {
+        try (ApiClient client = connectToSite(site)) {
+            Long stepMillis = fetchStatus(client).getSite(site).clocks().stepMillis();
+            if (stepMillis == null) {
+                throw new ToolException("no majority of the site's clocks is known to agree: site=" + site);
+            }
+            confirmation.confirmAction(
+                    "The time of %s will move %s. If its clocks are wrong, older writes will beat newer ones."
+                            .formatted(site, describeStep(stepMillis)));
+            var result = client.fetchJson(
+                    ApiRequest.post(ApiPaths.SITE_ACCEPT_TIME).setParameter("site", site), ClockAcceptance.class);
+            output.printResult(result, "The time of %s moved %s.".formatted(site, describeStep(result.stepMillis())));
+        }
+    }
+
+    private static String describeStep(long stepMillis) {
+        return (stepMillis < 0 ? "back by " : "forward by ") + Quantities.formatMillis(Math.abs(stepMillis));
+    }
+
+    private static ClusterStatus fetchStatus(ApiClient client) {
+        return client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class);
     }
 
     private ApiClient connectToSite(String site) {

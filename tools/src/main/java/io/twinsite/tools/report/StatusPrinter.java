@@ -9,6 +9,7 @@ import static io.twinsite.tools.terminal.Terminal.printLine;
 import static java.util.Objects.requireNonNullElse;
 
 import io.twinsite.protocol.config.Sites;
+import io.twinsite.protocol.http.ClockSummary;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.PartitionSummary;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Prints the cluster's status, alerts first. */
 public final class StatusPrinter {
@@ -46,7 +48,15 @@ public final class StatusPrinter {
 
     private static void printSites(List<SiteStatus> sites) {
         var table = new Table(
-                "SITE", "NODES", "PARTITIONS", "DOCUMENTS", "WRITES/S", "LOCKS", "DEFERRED WRITES", "CONFLICTS");
+                "SITE",
+                "NODES",
+                "PARTITIONS",
+                "DOCUMENTS",
+                "WRITES/S",
+                "LOCKS",
+                "DEFERRED WRITES",
+                "CONFLICTS",
+                "FUTURE VERSIONS");
         for (SiteStatus site : sites) {
             table.addRow(
                     site.name(),
@@ -57,7 +67,8 @@ public final class StatusPrinter {
                     formatFigure(site, Math.round(site.replication().writesPerSecond()), Quantities::formatCount),
                     formatFigure(site, site.lockCount(), Quantities::formatCount),
                     formatFigure(site, site.deferredWriteCount(), Quantities::formatCount),
-                    formatFigure(site, site.conflictCount(), Quantities::formatCount));
+                    formatFigure(site, site.conflictCount(), Quantities::formatCount),
+                    formatFutureVersions(site.clocks()));
         }
         printSection(table);
     }
@@ -115,7 +126,16 @@ public final class StatusPrinter {
     }
 
     private static void printNodes(List<SiteStatus> sites) {
-        var table = new Table("NODE", "STATE", "LEADERS", "REPLICAS", "RECOVERING", "FREE DISK", "UPTIME", "VERSION");
+        var table = new Table(
+                "NODE",
+                "STATE",
+                "LEADERS",
+                "REPLICAS",
+                "RECOVERING",
+                "FREE DISK",
+                "UPTIME",
+                "VERSION",
+                "CLUSTER VERSION");
         for (NodeStatus node :
                 sites.stream().flatMap(site -> site.nodes().stream()).toList()) {
             if (node.reachable()) {
@@ -127,12 +147,20 @@ public final class StatusPrinter {
                         node.recoveringReplicaCount(),
                         formatBytes(node.diskFreeBytes()),
                         formatMillis(node.uptimeMillis()),
-                        node.version());
+                        node.version(),
+                        node.clusterVersion() == 0 ? UNKNOWN : node.clusterVersion());
             } else {
-                table.addRow(node.name(), "unreachable", "", "", "", "", "", "");
+                table.addRow(node.name(), "unreachable", "", "", "", "", "", "", "");
             }
         }
         printSection(table);
+    }
+
+    /** {@code clocks} is null if a node before 0.2.0 reported the status. */
+    private static String formatFutureVersions(@Nullable ClockSummary clocks) {
+        return clocks == null || clocks.futureVersionCount() == null
+                ? UNKNOWN
+                : formatCount(clocks.futureVersionCount());
     }
 
     private static String formatFigure(SiteStatus site, long value, LongFunction<String> formatter) {

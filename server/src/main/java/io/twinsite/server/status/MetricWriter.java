@@ -1,0 +1,75 @@
+package io.twinsite.server.status;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one node's Prometheus metrics, under the common prefix and labels. */
+final class MetricWriter {
+    private static final String PREFIX = "twinsite_";
+
+    private final Labels labels;
+    private final boolean knowsAllLeaders;
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+    MetricWriter(NodeReport report) {
+        labels = Labels.of(
+                "site", report.node().site().getName(), "node", report.node().toString());
+        knowsAllLeaders =
+                report.shards().stream().allMatch(shard -> shard.blockedGroups().isEmpty());
+    }
+
+    MetricSnapshots buildSnapshots() {
+        return snapshots.build();
+    }
+
+    void addVersion(String version) {
+        snapshots.metricSnapshot(InfoSnapshot.builder()
+                .name(PREFIX + "build")
+                .help("The node's version.")
+                .dataPoint(new InfoDataPointSnapshot(labels.add("version", version)))
+                .build());
+    }
+
+    /** Reports NaN instead of zero while a replica knows no leader, because no node counts that partition. */
+    void addLeaderGauge(String name, String help, @Nullable Number value) {
+        addGauge(name, help, value != null && (knowsAllLeaders || value.doubleValue() != 0) ? value : null);
+    }
+
+    /** A null {@code value} is unknown, and is reported as NaN. */
+    void addGauge(String name, String help, @Nullable Number value) {
+        var dataPoint = GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value == null ? Double.NaN : value.doubleValue())
+                .build();
+        snapshots.metricSnapshot(GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(dataPoint)
+                .build());
+    }
+
+    void addCounter(String name, String help, long value) {
+        var dataPoint = CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value((double) value)
+                .build();
+        snapshots.metricSnapshot(CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(dataPoint)
+                .build());
+    }
+
+    static <T> long sumValues(Stream<T> elements, ToLongFunction<T> getter) {
+        return elements.mapToLong(getter).sum();
+    }
+}
