@@ -1,6 +1,7 @@
 package io.twinsite.distribution.http;
 
 import static io.twinsite.distribution.http.ApiAssertions.assertProblem;
+import static io.twinsite.distribution.http.StatusAssertions.waitForAlert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +42,8 @@ class MonitoringIT {
         CLUSTER.getLink().cutLink();
         CLUSTER.putDocument("east", "stalled", "{}");
 
-        waitForAlert(Alert.Cause.LINK_STALLED, "replication to west");
-        waitForAlert(Alert.Cause.SITE_UNREACHABLE, "no node");
+        waitForAlert(CLUSTER, Alert.Cause.LINK_STALLED, "replication to west");
+        waitForAlert(CLUSTER, Alert.Cause.SITE_UNREACHABLE, "no node");
 
         SiteStatus east = CLUSTER.getStatus().sites().getFirst();
         assertThat(east.replication().lagMillis()).isGreaterThan(1000);
@@ -60,7 +61,7 @@ class MonitoringIT {
         CLUSTER.getNode("east-2").kill();
         CLUSTER.getNode("east-3").kill();
 
-        waitForAlert(Alert.Cause.PARTITION_BLOCKED, "waiting for east-2, east-3");
+        waitForAlert(CLUSTER, Alert.Cause.PARTITION_BLOCKED, "waiting for east-2, east-3");
 
         JsonNode east = client.fetchJson(ApiRequest.get(ApiPaths.STATUS), JsonNode.class)
                 .at("/sites/0");
@@ -76,10 +77,18 @@ class MonitoringIT {
     }
 
     @Test
+    void showsClusterVersionOfEveryNode() {
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().sites())
+                .flatMap(SiteStatus::nodes)
+                .hasSize(6)
+                .allMatch(node -> node.clusterVersion() == 2));
+    }
+
+    @Test
     void namesNodeWithSkewedClock() {
         client.fetchBytes(ApiRequest.put(ApiPaths.CLOCK_FAULT).setJsonBody(new ClockOffset(-90_000)));
 
-        waitForAlert(Alert.Cause.CLOCK_SKEW, "east-1");
+        waitForAlert(CLUSTER, Alert.Cause.CLOCK_SKEW, "east-1");
 
         client.fetchBytes(ApiRequest.put(ApiPaths.CLOCK_FAULT).setJsonBody(new ClockOffset(0)));
         CLUSTER.waitUntilHealthy();
@@ -101,10 +110,5 @@ class MonitoringIT {
                                 url + path))
                         .stdout())
                 .containsExactly("200", "200", "403", "403", "403");
-    }
-
-    private static void waitForAlert(Alert.Cause cause, String expectedText) {
-        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().alerts())
-                .anyMatch(alert -> alert.cause() == cause && alert.message().contains(expectedText)));
     }
 }
