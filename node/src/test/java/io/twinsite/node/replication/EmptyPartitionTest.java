@@ -44,7 +44,10 @@ class EmptyPartitionTest {
         emptied.failOver();
 
         for (Request request : List.of(
-                READ, INSERT, new Request.Write(KEY, new Update.Delete(), Condition.NONE), new Request.Lock(KEY, 100))) {
+                READ,
+                INSERT,
+                new Request.Write(KEY, new Update.Delete(), Condition.NONE),
+                new Request.Lock(KEY, 100))) {
             assertThat(pair.submitRepeatedly(emptied, request, OBSERVATION)).containsOnly("OVERLOADED");
         }
         assertThat(emptied.getPartition().isAwaitingPeer()).isTrue();

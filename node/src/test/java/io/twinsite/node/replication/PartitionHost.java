@@ -1,10 +1,5 @@
 package io.twinsite.node.replication;
 
-import io.twinsite.store.api.Response;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import io.twinsite.replicator.api.TargetStore;
-import io.twinsite.model.StreamOffer;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
@@ -14,11 +9,13 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
+import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.replicator.Replicator;
+import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
@@ -30,12 +27,15 @@ import io.twinsite.store.api.PartitionQueries;
 import io.twinsite.store.api.PartitionStatus;
 import io.twinsite.store.api.RecoveryState;
 import io.twinsite.store.api.Request;
+import io.twinsite.store.api.Response;
 import io.twinsite.store.api.Update;
 import io.twinsite.store.compression.BodyDecoder;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.shard.ShardContext;
 import io.twinsite.store.state.Table;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -67,7 +67,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
 
     /** Makes this site ignore requests for the reverse sequence from its next leadership on, as release 0.1.1 does. */
     boolean isEarlierRelease;
-
 
     private final PartitionPair pair;
     private final Site site;

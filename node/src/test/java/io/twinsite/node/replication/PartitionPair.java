@@ -1,17 +1,17 @@
 package io.twinsite.node.replication;
 
-import io.twinsite.store.api.Request;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.store.api.Request;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The two sites' copies of one partition, joined by production replicators on simulated time. */
 final class PartitionPair {

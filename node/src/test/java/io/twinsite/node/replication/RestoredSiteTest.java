@@ -7,12 +7,9 @@ import io.twinsite.node.replication.PartitionHost.Backup;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
 import io.twinsite.store.api.Update;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +87,6 @@ class RestoredSiteTest {
     void neverReadsOldDocumentWithLinkUp(boolean isOwnWriteForgotten) {
         restoreWithLinkCut(isOwnWriteForgotten);
         pair.setLinkStalled(false);
-
 
         List<String> answers = pair.submitRepeatedly(restored, READ, Duration.ofSeconds(5));
 

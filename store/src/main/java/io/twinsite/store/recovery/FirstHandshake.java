@@ -1,6 +1,5 @@
 package io.twinsite.store.recovery;
 
-import org.jspecify.annotations.Nullable;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.store.api.ErrorCode;
@@ -11,6 +10,7 @@ import io.twinsite.store.state.HeaderField;
 import io.twinsite.store.state.PartitionHeader;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays a leadership's first outbound handshake until it is known whether this side went backward (rule 10).

@@ -1,6 +1,5 @@
 package io.twinsite.store.dictionary;
 
-import io.twinsite.model.StreamOffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Content;
@@ -8,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
+import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.store.api.Condition;
