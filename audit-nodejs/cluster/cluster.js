@@ -75,7 +75,7 @@ export class Cluster {
   }
 
   readStatus(path = "/v1/status") {
-    return new HttpClient(this.getEndpoint("east", "read_only")).getJson(path);
+    return new HttpClient(this.getEndpoint("east", "monitor")).getJson(path);
   }
 
   /** @param {RegExp} expected Is matched against the status's alerts as JSON. */

@@ -71,7 +71,10 @@ export async function restoreSite(recorder) {
   });
 }
 
-/** @param {Recorder} recorder */
+/**
+ * The empty site starts without its link, so it cannot yet prove that it is new.
+ * @param {Recorder} recorder
+ */
 export async function wipeSite(recorder) {
   const { cluster, random } = recorder;
   const site = random.pickItem(SITES);
@@ -79,7 +82,11 @@ export async function wipeSite(recorder) {
   recorder.history.rebuiltSite = site;
   await recorder.recordFault(`wipe ${site}`, site, async () => {
     await recorder.stopClients(site);
+    await cluster.runCommand("link cut");
     await crashNodes(cluster, nodes, () => cluster.wipeDisks(nodes));
+    await sleep(STEP_MILLIS);
+    await probeEmptySite(recorder, site);
+    await cluster.runCommand("link heal");
     await probeEndOfMerge(recorder, site);
     await restartClients(recorder, site);
   });
@@ -103,6 +110,19 @@ async function recoverSite(recorder, site) {
   await recorder.cluster.waitForAlerts(/partition_blocked/);
   await recorder.cluster.runCommand(`cluster recover --site ${site} --yes`);
   await restartClients(recorder, site);
+}
+
+/**
+ * @param {Recorder} recorder
+ * @param {Site} site The site that has started from empty disks.
+ */
+async function probeEmptySite(recorder, site) {
+  const client = new HttpClient(recorder.cluster.getEndpoint(site, "application"));
+  const { key } = recorder.random.pickItem(recorder.history.changes);
+  for (const kind of /** @type {const} */ (["get", "insert"])) {
+    const { outcome, error } = await client.executeRequest({ kind, key, ...(kind === "insert" && { value: "0" }) });
+    recorder.recordProbe(`Rule 10: an empty site without its link refuses ${kind}`, /^refused/, `${outcome} ${error}`);
+  }
 }
 
 /**

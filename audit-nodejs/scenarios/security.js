@@ -8,6 +8,7 @@ import { SdkClient } from "../record/sdk-client.js";
 /** @type {Request["kind"][]} */
 const KINDS = ["get", "metadata", "import", "attribute", "put", "lock", "delete"];
 const ALLOWED_KINDS_BY_ROLE = {
+  monitor: [],
   read_only: ["get", "metadata"],
   importer: ["get", "metadata", "import"],
   application: KINDS,

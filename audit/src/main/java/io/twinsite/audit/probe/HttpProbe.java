@@ -122,11 +122,12 @@ public final class HttpProbe {
     private void probeRoles() throws IOException {
         String path = DOCUMENTS + "probe-roles";
         east.sendRequest("PUT", path, "{}");
-        var ascendingRoles = List.of("read_only", "importer", "application", "admin");
+        var ascendingRoles = List.of("monitor", "read_only", "importer", "application", "admin");
         for (JsonNode user : Json.parseTree(Files.readString(cluster.directory().resolve("credentials.json")))
                 .path("users")) {
             var api = new HttpApi(cluster, Site.EAST, user);
             var responses = List.of(
+                    api.sendRequest("GET", "/metrics", ""),
                     api.sendRequest("GET", path, ""),
                     api.sendRequest("PUT", path + "/attributes/_import", "1"),
                     api.sendRequest("PUT", path + "/attributes/owner", "1"),

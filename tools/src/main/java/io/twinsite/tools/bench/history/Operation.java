@@ -5,7 +5,6 @@ import static io.twinsite.model.Site.WEST;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -18,8 +17,8 @@ import java.util.List;
  * @param startNanos when the last attempt was sent
  * @param vector the document's vector that a read returned or a write produced; for a conflict record, only the
  *     loser's version
- * @param cas positive if the response carried a CAS; a lock token and the lock sentinel are negative. For a
- *     CAS mismatch, the value that was sent
+ * @param cas the response's CAS, the token of a granted lock, or the lock sentinel, which is negative. For a CAS
+ *     mismatch, the value that was sent
  * @param bodyId the positive ID of the body that was sent or returned, or one of this record's constants
  * @param relatedVersion the version that a {@code REPLACE} is conditional on, or a conflict record's winner
  */
@@ -54,9 +53,9 @@ public record Operation(
                 keyIndex, OperationType.CONFLICT_RECORD, lostAt, Outcome.SUCCEEDED, 0, 0, vector, 0, bodyId, winner);
     }
 
-    /** Returns {@link #cas}, or 0 if that is a lock token or the lock sentinel. */
+    /** Returns {@link #cas}, or 0 if that is a granted lock's token or the lock sentinel. */
     public long getDocumentCas() {
-        return cas > 0 && cas < Limits.MIN_LOCK_TOKEN ? cas : 0;
+        return cas > 0 && type != OperationType.LOCK ? cas : 0;
     }
 
     public boolean isSuccessful() {

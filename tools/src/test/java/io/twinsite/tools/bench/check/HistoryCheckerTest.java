@@ -5,6 +5,7 @@ import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
+import io.twinsite.model.Limits;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.tools.bench.history.History;
@@ -18,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryCheckerTest {
     private final ModelHistory model = new ModelHistory(7);
@@ -125,6 +128,24 @@ class HistoryCheckerTest {
     void detectsCasGoingBackward() {
         Operation write = model.upsertDocument(EAST, 10);
         model.recordRead(EAST, write.vector(), write.cas() + 1, write.bodyId());
+
+        assertViolations(ViolationKind.CAS_DECREASED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-7, Limits.MIN_LOCK_TOKEN})
+    void acceptsCasBelowEarlierLockToken(long token) {
+        Operation write = model.upsertDocument(EAST, 10);
+        model.recordLock(EAST, write.vector(), token, write.bodyId());
+        model.upsertDocument(EAST, 20);
+
+        assertViolations();
+    }
+
+    @Test
+    void detectsReadThatReturnsLockTokenAsCas() {
+        Operation write = model.upsertDocument(EAST, 10);
+        model.recordRead(EAST, write.vector(), Limits.MIN_LOCK_TOKEN, write.bodyId());
 
         assertViolations(ViolationKind.CAS_DECREASED);
     }

@@ -97,6 +97,11 @@ final class ModelHistory {
         operations.add(createOperation(site, OperationType.READ, Outcome.SUCCEEDED, vector, cas, bodyId, Version.NONE));
     }
 
+    void recordLock(Site site, VersionVector vector, long token, long bodyId) {
+        operations.add(
+                createOperation(site, OperationType.LOCK, Outcome.SUCCEEDED, vector, token, bodyId, Version.NONE));
+    }
+
     /** Resolves the next replicated write at {@code site}, and returns whether there was one. */
     boolean deliverWrite(Site site) {
         SiteState state = sites.get(site);
