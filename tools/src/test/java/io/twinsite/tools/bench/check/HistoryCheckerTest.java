@@ -4,8 +4,8 @@ import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.Site;
 import io.twinsite.model.Limits;
+import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.tools.bench.history.History;
