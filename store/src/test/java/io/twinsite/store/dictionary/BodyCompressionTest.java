@@ -7,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
+import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.store.api.Condition;
@@ -106,6 +107,8 @@ class BodyCompressionTest {
     void sendsDictionaryAheadOfBacklogToWipedTarget() {
         long lastSequence = east.getStatus().lastSequence();
         var stream = east.getPartition().getOutboundStream();
+        east.getPartition().getInboundStream().openStream(new StreamOffer(0, 0, 1, 0, 0), _ -> {});
+        east.runUntilIdle();
         stream.verifyPosition(new StreamPosition(0, StreamPosition.NO_BRANCH, 0), _ -> {});
         east.runUntilIdle();
 
