@@ -99,7 +99,7 @@ public final class Shard implements AutoCloseable {
                 new PartitionHost());
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
         siteSpace = new SiteSpace(settings.self(), clock, transport);
-        spaceAdmission = new SpaceAdmission(siteSpace, raft);
+        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
         recordRepairer = new RecordRepairer(settings.self(), environment, raft);
     }
 

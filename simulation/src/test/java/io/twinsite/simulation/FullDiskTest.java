@@ -1,5 +1,6 @@
 package io.twinsite.simulation;
 
+import java.util.stream.Stream;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import static io.twinsite.model.Site.EAST;
@@ -50,6 +51,7 @@ class FullDiskTest {
     private final SimulatedCluster cluster = scenario.getCluster();
     private final Scheduler scheduler = cluster.getScheduler();
     private final List<SimulatedNode> eastNodes = cluster.getNodes(EAST);
+    private int nextKeyIndex;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
@@ -112,6 +114,67 @@ class FullDiskTest {
         scenario.waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
     }
 
+    @Test
+    void resumesAtSitesThatAreBothFullOfReplacedBodies() {
+        fillAndDrainBothSites(8);
+
+        scenario.waitUntil(() -> Stream.of(Site.values()).allMatch(site -> putDocument(site, 0) instanceof Response.Written));
+    }
+
+    @Test
+    void drainsSitesThatAreBothFullOfNewDocuments() {
+        fillAndDrainBothSites(Integer.MAX_VALUE);
+
+        assertThat(getDocument(2 * (nextKeyIndex - 2) + WEST.ordinal())).isInstanceOf(Response.Found.class);
+    }
+
+    @Test
+    void admitsAsManyWritesPerFlushWhileOtherSiteIsFull() {
+        int expectedCount = putUntilWestIsOverloaded();
+        eastNodes.forEach(node -> node.getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() - 1));
+        scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(putUntilWestIsOverloaded()).isGreaterThanOrEqualTo(expectedCount);
+    }
+
+    /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. */
+    private void fillAndDrainBothSites(int keyCount) {
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(3 * reserveBytes));
+        var healLink = scenario.cutLink();
+        for (var site : Site.values()) {
+            scenario.waitUntil(
+                    () -> hasError(putDocument(site, nextKeyIndex++ % keyCount * 2 + site.ordinal()), ErrorCode.DISK_FULL));
+        }
+        scheduler.runFor(Duration.ofSeconds(30));
+        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(reserveBytes - 1));
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(Site.values()).allMatch(site -> hasError(putDocument(site, 0), ErrorCode.DISK_FULL));
+
+        healLink.run();
+
+        scenario.waitUntilQuiescent();
+        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
+    }
+
+    /** Returns the number of new documents that west admits while none of its flushes completes. */
+    private int putUntilWestIsOverloaded() {
+        var environments = cluster.getNodes(WEST).stream()
+                .map(node -> node.getProcess().getEngineEnvironment())
+                .toList();
+        environments.forEach(environment -> environment.setFlushStalled(true));
+        putDocument(WEST, nextKeyIndex++);
+        scheduler.runFor(Duration.ofSeconds(2));
+        int admittedCount = 0;
+        while (scenario.sendRequest(WEST, createPut(nextKeyIndex++)) instanceof Response.Written) {
+            admittedCount++;
+            scheduler.runFor(Duration.ofMillis(500));
+        }
+        environments.forEach(environment -> environment.setFlushStalled(false));
+        scheduler.runFor(Duration.ofSeconds(5));
+        return admittedCount;
+    }
+
     private void verifyOnlyPutsAreRefused() {
         assertThat(hasError(putDocument(EAST, 0), ErrorCode.DISK_FULL)).isTrue();
         assertThat(getDocument(0)).isInstanceOf(Response.Found.class);
@@ -150,9 +213,13 @@ class FullDiskTest {
     }
 
     private Response putDocument(Site site, int index) {
+        return scenario.executeRequest(site, createPut(index));
+    }
+
+    private Request createPut(int index) {
         byte[] body = new byte[BODY_BYTES];
         scheduler.getRandom().nextBytes(body);
-        return scenario.executeRequest(site, new Request.Write(createKey(index), new Update.Put(0, body), Condition.NONE));
+        return new Request.Write(createKey(index), new Update.Put(0, body), Condition.NONE);
     }
 
     private Response getDocument(int index) {

@@ -72,18 +72,24 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
 
     /** Sends {@code request} to its leader, and repeats it after a change of leader or an overload. */
     Response executeRequest(Site site, Request request) {
-        var group = cluster.getGroup(site, request.key());
         var response = new AtomicReference<Response>();
         waitUntil(() -> {
-            response.set(null);
-            waitUntil(() -> cluster.findLeader(group).isPresent());
-            cluster.findLeader(group)
-                    .orElseThrow()
-                    .process()
-                    .deliverInput(group.partition(), shard -> shard.submitRequest(request, response::set));
-            waitUntil(() -> response.get() != null);
+            response.set(sendRequest(site, request));
             return !hasError(response.get(), ErrorCode.NOT_LEADER) && !hasError(response.get(), ErrorCode.OVERLOADED);
         });
+        return response.get();
+    }
+
+    /** Sends {@code request} to its leader once. */
+    Response sendRequest(Site site, Request request) {
+        var group = cluster.getGroup(site, request.key());
+        var response = new AtomicReference<Response>();
+        waitUntil(() -> cluster.findLeader(group).isPresent());
+        cluster.findLeader(group)
+                .orElseThrow()
+                .process()
+                .deliverInput(group.partition(), shard -> shard.submitRequest(request, response::set));
+        waitUntil(() -> response.get() != null);
         return response.get();
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.node.replication;
 
+import io.twinsite.node.space.InboundAdmission;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Resolution;
@@ -23,10 +24,10 @@ public final class PartitionTargetStore implements TargetStore {
 
     private final InboundStream stream;
     private final MissingBodies missingBodies;
-    private final BooleanSupplier hasDiskSpace;
+    private final InboundAdmission admission;
 
     public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace) {
-        this.hasDiskSpace = hasDiskSpace;
+        this.admission = new InboundAdmission(hasDiskSpace);
         this.stream = partition.getInboundStream();
         this.missingBodies = stream.getMissingBodies();
     }
@@ -37,10 +38,15 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
+    public boolean admitHandshake(StreamOffer offer) {
+        return !stream.isTransferringLeadership() && admission.admitHandshake(offer);
+    }
+
+    @Override
     public boolean isClosing() {
         // Mutations that waited for space would block their link, and with it the acknowledgements that trim the
         // backlog.
-        return !hasDiskSpace.getAsBoolean() || stream.isTransferringLeadership();
+        return !admission.admitMutations() || stream.isTransferringLeadership();
     }
 
     @Override

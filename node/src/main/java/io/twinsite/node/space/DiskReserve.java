@@ -11,8 +11,8 @@ public record DiskReserve(long reserveBytes, long preallocatedBytes) {
     private static final long MIN_RESERVE_BYTES = 512L << 20;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
 
-    /** Covers what a shard may have admitted and not yet flushed when the disk becomes full. */
-    private static final long RESERVE_BYTES_PER_SHARD = 256L << 20;
+    /** Covers two flushes of documents and backlog, which a shard may have admitted when the disk becomes full. */
+    private static final long RESERVE_BYTES_PER_SHARD = 384L << 20;
 
     private static final long PREALLOCATED_FLUSH_BYTES = 64L << 20;
 

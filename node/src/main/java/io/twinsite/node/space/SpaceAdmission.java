@@ -1,5 +1,6 @@
 package io.twinsite.node.space;
 
+import io.twinsite.store.shard.BacklogBudget;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
@@ -10,10 +11,12 @@ import io.twinsite.store.api.Update;
 public final class SpaceAdmission {
     private final SiteSpace site;
     private final MultiRaft raft;
+    private final BacklogBudget backlog;
 
-    public SpaceAdmission(SiteSpace site, MultiRaft raft) {
+    public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog) {
         this.site = site;
         this.raft = raft;
+        this.backlog = backlog;
     }
 
     /** Returns whether the leader of {@code partition} may take {@code request}. */
@@ -32,9 +35,14 @@ public final class SpaceAdmission {
                         .formatted(partition, site.listFullNodes()));
     }
 
-    /** Returns whether the leader of {@code partition} may take the other site's mutations. */
+    /**
+     * Returns whether the leader of {@code partition} may take the other site's mutations. While its own backlog is
+     * overdue, it gives them the upper half of the reserve: the other site may be full too, and frees as much as it
+     * delivers, so one of the two always has room.
+     */
     public boolean canReceiveStream(int partition) {
-        return !site.hasFullNode() || hasQuorumBelow(partition, SpaceLevel.FULL);
+        return !site.hasFullNode()
+                || hasQuorumBelow(partition, backlog.isOverdue() ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
     }
 
     /** See {@link io.twinsite.raft.RaftHost#canStoreEntries}. */

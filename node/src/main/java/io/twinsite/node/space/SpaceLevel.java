@@ -3,7 +3,7 @@ package io.twinsite.node.space;
 /** How much of its disk's reserve a node has used. The levels are in ascending severity; peers receive the ordinal. */
 public enum SpaceLevel {
     AVAILABLE,
-    /** The node leads only if no other can, and does not count toward the quorum that puts and inbound streams need. */
+    /** The node leads only if no other can, and does not count toward the quorum that puts need. */
     FULL,
     /** In addition, the node stores entries only if a quorum needs it, or if catching up will free space. */
     CRITICAL,

@@ -25,6 +25,11 @@ public interface TargetStore {
      */
     void openStream(StreamOffer offer, Consumer<StreamPosition> callback);
 
+    /** Returns whether to answer {@code offer}. A partition may do so although it takes no mutations. */
+    default boolean admitHandshake(StreamOffer offer) {
+        return !isClosing();
+    }
+
     /** Returns whether the partition is about to be stopped or has no disk space, so that its source must open the stream again. */
     boolean isClosing();
 

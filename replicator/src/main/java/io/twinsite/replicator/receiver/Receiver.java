@@ -124,7 +124,7 @@ public final class Receiver {
     private void openSession(Link link, Message.Open open) {
         int partition = open.partition();
         TargetStore target = targets[partition];
-        if (target == null || target.isClosing()) {
+        if (target == null || !target.admitHandshake(open.offer())) {
             link.addMessage(new Message.Closed(partition));
             return;
         }

@@ -232,7 +232,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private void addEntryBytes(long sequence, int sizeDelta) {
         blockSizes.addBytes(sequence, sizeDelta);
         if (sequence >= frozenNextSequence) {
-            unflushedBytes.addBytes(sizeDelta);
+            unflushedBytes.addBacklogBytes(sizeDelta);
         }
     }
 

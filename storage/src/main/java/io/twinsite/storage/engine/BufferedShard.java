@@ -112,7 +112,7 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public boolean isUnderPressure() {
-        return unflushedBytes.getByteCount() / PRESSURE_FLUSH_MULTIPLE > options.flushBytes();
+        return unflushedBytes.getPressureByteCount() / PRESSURE_FLUSH_MULTIPLE > options.flushBytes();
     }
 
     @Override

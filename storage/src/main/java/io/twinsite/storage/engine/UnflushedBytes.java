@@ -3,9 +3,14 @@ package io.twinsite.storage.engine;
 /** Counts the bytes that one shard's next flush will write. */
 public final class UnflushedBytes {
     private long byteCount;
+    private long backlogByteCount;
 
     public void addBytes(long delta) {
         byteCount += delta;
+    }
+
+    void addBacklogBytes(long delta) {
+        backlogByteCount += delta;
     }
 
     public void runUncounted(Runnable action) {
@@ -15,10 +20,16 @@ public final class UnflushedBytes {
     }
 
     long getByteCount() {
-        return byteCount;
+        return byteCount + backlogByteCount;
+    }
+
+    /** The backlog has a limit of its own, so that an outage of the other site does not shrink that of the documents. */
+    long getPressureByteCount() {
+        return Math.max(byteCount, backlogByteCount);
     }
 
     void reset() {
         byteCount = 0;
+        backlogByteCount = 0;
     }
 }
