@@ -8,6 +8,9 @@ public interface StorageEngine extends AutoCloseable {
     /** Returns the approximate size of the engine's files. */
     long getDiskBytes();
 
+    /** Limits the space that garbage collection uses, and makes it eager while space is scarce. One thread may call it. */
+    default void setFreeSpace(FreeSpace space) {}
+
     default ScrubProgress getScrubProgress() {
         return ScrubProgress.NOT_STARTED;
     }

@@ -16,7 +16,6 @@ public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store) {
     /** Puts the segments and the store on one file system, whose free space {@code freeBytes} returns. */
     public void setFreeBytes(LongSupplier freeBytes) {
         segmentDisk.setFreeBytes(freeBytes);
-        segmentDisk.enableWaitingForSpace();
         store.setFreeBytes(freeBytes);
     }
 }

@@ -27,7 +27,6 @@ public final class MemoryDisk implements Disk, SegmentDisk {
 
     private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private long remainingOperationCount = Long.MAX_VALUE;
-    private boolean waitsForSpace;
     private boolean isNextSyncFailing;
     private boolean isEvictingPages;
     private int deletedFileCount;
@@ -45,11 +44,6 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** Makes writes fail that would grow the files by more than {@code newFreeBytes} then returns. */
     public void setFreeBytes(LongSupplier newFreeBytes) {
         freeBytes = newFreeBytes;
-    }
-
-    /** Makes a write without space wait instead of failing, as a real segment file's does. */
-    void enableWaitingForSpace() {
-        waitsForSpace = true;
     }
 
     /** Makes the next file sync fail and drop that file's unsynced writes. */
@@ -185,11 +179,8 @@ public final class MemoryDisk implements Disk, SegmentDisk {
         if (remainingOperationCount-- <= 0) {
             throw new IOException("Input/output error");
         }
-        while (growthBytes > 0 && growthBytes > freeBytes.getAsLong()) {
-            if (!waitsForSpace) {
-                throw new IOException("No space left on device");
-            }
-            waitListener.run();
+        if (growthBytes > 0 && growthBytes > freeBytes.getAsLong()) {
+            throw new IOException("No space left on device");
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.ScrubProgress;
+import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
@@ -13,18 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine's background loop: scrubs, compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
 final class GarbageCollector {
-    private static final double TARGET_SPACE_AMPLIFICATION = 1.5;
-    /** Compaction gets a larger share of a CPU as the excess garbage grows, and all of it from this size on. */
-    private static final int UNTHROTTLED_EXCESS_SEGMENT_COUNT = 32;
-
     /** From this share on, the collector does not take the time to delete files in steps. */
     private static final double MIN_URGENT_WORK_FRACTION = 0.5;
 
-    private static final int TOLERATED_GARBAGE_SEGMENT_COUNT = 4;
     private static final int FLUSH_INTERVALS_PER_SPARE_AGE = 3;
-    private static final int MAX_SOURCES_PER_ROUND = 8;
     private static final int RESIDENCY_REFRESHES_PER_ROUND = 8;
     private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long NO_SPACE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final SegmentTable segments;
     private final SegmentCompactor compactor;
@@ -35,14 +32,11 @@ final class GarbageCollector {
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
     private int residencyCursor;
+    private volatile Measurement measurement = new Measurement(FreeSpace.UNLIMITED, 0);
     private volatile @Nullable Throwable failure;
 
-    private record Candidate(Segment segment, long liveBytes, int age) {
-        /** Prefers old segments, whose live records are unlikely to become garbage by themselves. */
-        double getBenefitPerCost() {
-            return (double) (segment.getFileBytes() - liveBytes) * age / (liveBytes + 1);
-        }
-    }
+    /** The free space, and the total size of the copies that compaction had written by then. */
+    private record Measurement(FreeSpace space, long totalCopyBytes) {}
 
     GarbageCollector(
             SegmentTable segments,
@@ -71,6 +65,16 @@ final class GarbageCollector {
         }
     }
 
+    /** May be called from any thread. */
+    void setFreeSpace(FreeSpace space) {
+        measurement = new Measurement(space, compactor.getTotalCopyBytes());
+    }
+
+    /** May be called from any thread. */
+    ScrubProgress getScrubProgress() {
+        return scrubber.getProgress();
+    }
+
     void throwIfFailed() {
         Throwable cause = failure;
         if (cause != null) {
@@ -84,50 +88,37 @@ final class GarbageCollector {
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
         refreshResidency(sealed);
         scrubber.scrubIfDue(sealed, startNanos);
-        var candidates = new ArrayList<Candidate>();
-        double excessBytes = (double) -TOLERATED_GARBAGE_SEGMENT_COUNT * segmentBytes;
-        for (Segment segment : sealed.reversed()) {
-            long liveBytes = segment.getLiveBytes();
-            if (liveBytes == 0) {
-                reclaimSegment(segment);
-            } else if (!segment.isDamaged()) {
-                candidates.add(new Candidate(segment, liveBytes, candidates.size() + 1));
-                excessBytes += segment.getFileBytes() - liveBytes * TARGET_SPACE_AMPLIFICATION;
-            }
-        }
-        double workFraction = excessBytes / segmentBytes / UNTHROTTLED_EXCESS_SEGMENT_COUNT;
-        if (segments.deleteSurplusFile(startNanos - maxSpareAgeNanos, workFraction >= MIN_URGENT_WORK_FRACTION)) {
+        sealed.stream().filter(segment -> segment.getLiveBytes() == 0).forEach(this::reclaimSegment);
+        FreeSpace space = estimateFreeSpace();
+        var planner = new CompactionPlanner(sealed, segmentBytes, space, compactor.getPendingCopyBytes());
+        if (segments.deleteSurplusFile(
+                space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos,
+                space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION)) {
             return 0;
         }
-        if (excessBytes <= 0) {
-            sorter.sortNextSegment(sealed, startNanos);
-            return IDLE_NANOS;
+        List<Segment> sources = planner.selectSources();
+        if (!sources.isEmpty()) {
+            return compactor.compactSegments(sources, planner.getWorkFraction()) ? 0 : NO_SPACE_NANOS;
         }
-        compactor.compactSegments(
-                selectSources(candidates), Math.max(SegmentCompactor.MIN_WORK_FRACTION, workFraction));
-        return 0;
+        if (planner.isIdle()) {
+            sorter.sortNextSegment(sealed, startNanos);
+        }
+        return IDLE_NANOS;
+    }
+
+    private FreeSpace estimateFreeSpace() {
+        Measurement last = measurement;
+        long newCopyBytes = compactor.getTotalCopyBytes() - last.totalCopyBytes();
+        return new FreeSpace(Math.max(0, last.space().usableBytes() - newCopyBytes), last.space().isScarce());
     }
 
     private void reclaimSegment(Segment segment) {
         if (epochs.isReclaimable(epochByEmptySegment.computeIfAbsent(segment, _ -> epochs.startEpoch()))) {
             epochByEmptySegment.remove(segment);
             sorter.removeSegment(segment);
+            compactor.removeSource(segment);
             segments.retireSegment(segment, segments.getClock().getNanos());
         }
-    }
-
-    private List<Segment> selectSources(List<Candidate> candidates) {
-        candidates.sort(Comparator.comparingDouble(Candidate::getBenefitPerCost).reversed());
-        var sources = new ArrayList<Segment>();
-        long outputBytes = 0;
-        for (Candidate candidate : candidates) {
-            outputBytes += candidate.liveBytes();
-            if (sources.size() == MAX_SOURCES_PER_ROUND || (outputBytes > segmentBytes && !sources.isEmpty())) {
-                break;
-            }
-            sources.add(candidate.segment());
-        }
-        return sources;
     }
 
     private void refreshResidency(List<Segment> sealed) {

@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.FreeSpace;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.storage.CorruptionException;
@@ -33,7 +34,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private final EngineEnvironment environment;
     private final KeyValueStore store;
     private final SegmentTable segments;
-    private final SegmentScrubber scrubber;
+    private final GarbageCollector garbageCollector;
 
     /**
      * Opens or creates the engine in the existing {@code directory}.
@@ -54,7 +55,7 @@ public final class LogStructuredEngine implements StorageEngine {
         try {
             store = addResource(environment.openStore());
             segments = addResource(new SegmentTable(environment.openSegmentDisk(), environment.getClock()));
-            scrubber = startShards(options, segmentBytes);
+            garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
             throw exception;
@@ -72,8 +73,14 @@ public final class LogStructuredEngine implements StorageEngine {
     }
 
     @Override
+    public void setFreeSpace(FreeSpace space) {
+        store.setSpaceScarce(space.isScarce());
+        garbageCollector.setFreeSpace(space);
+    }
+
+    @Override
     public ScrubProgress getScrubProgress() {
-        return scrubber.getProgress();
+        return garbageCollector.getScrubProgress();
     }
 
     @Override
@@ -88,12 +95,12 @@ public final class LogStructuredEngine implements StorageEngine {
         }
     }
 
-    private SegmentScrubber startShards(EngineOptions options, int segmentBytes) {
+    private GarbageCollector startShards(EngineOptions options, int segmentBytes) {
         List<PartitionIndex> indexes = recoverIndexes(options.partitionCount());
         var epochs = new ReclamationEpochs(options.shardCount());
         var compactor = addResource(new SegmentCompactor(segments, indexes));
         var sorter = new SegmentSorter(compactor, options.flushInterval());
-        var segmentScrubber = new SegmentScrubber(segments, indexes, compactor, options.flushInterval());
+        var scrubber = new SegmentScrubber(segments, indexes, compactor, options.flushInterval());
         var shared = new SharedComponents(
                 segments,
                 indexes,
@@ -102,7 +109,7 @@ public final class LogStructuredEngine implements StorageEngine {
                 new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.THREAD_COUNT)),
                 epochs,
                 new GarbageCollector(
-                        segments, compactor, sorter, segmentScrubber, epochs, segmentBytes, options.flushInterval()));
+                        segments, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
             var backend = new SegmentBackend(
@@ -114,7 +121,7 @@ public final class LogStructuredEngine implements StorageEngine {
                     shardIndex, options, store, backend, environment.createExecutor("engine-flush-" + shardIndex, 1)));
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
-        return segmentScrubber;
+        return shared.garbageCollector();
     }
 
     private List<PartitionIndex> recoverIndexes(int partitionCount) {

@@ -1,5 +1,8 @@
 package io.twinsite.storage.logstructured;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.HashMap;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.PartitionIndex;
@@ -33,6 +36,8 @@ final class SegmentCompactor implements AutoCloseable {
     private final RecordCodec codec = new RecordCodec();
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
     private final MemorySegment outputBuffer = NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES);
+    private final Map<Segment, Long> copiedBytesBySource = new HashMap<>();
+    private final AtomicLong totalCopyBytes = new AtomicLong();
     private DutyCycle dutyCycle;
     private long damagedBytes;
 
@@ -47,20 +52,41 @@ final class SegmentCompactor implements AutoCloseable {
      * each source are written in partition order.
      *
      * @param workFraction the share of one CPU to use
+     * @return false if the disk had no space for the copy; nothing has moved then
      */
-    void compactSegments(List<Segment> sources, double workFraction) {
-        moveRecords(sources, workFraction, isIndexScanCheaper(sources));
+    boolean compactSegments(List<Segment> sources, double workFraction) {
+        if (!moveRecords(sources, workFraction, isIndexScanCheaper(sources))) {
+            return false;
+        }
         // A record that remains is damaged, or was not where its index entry says.
         sources.stream().filter(source -> source.getLiveBytes() > 0).forEach(Segment::markDamaged);
+        return true;
     }
 
-    /** Moves the intact records of a damaged segment, reports the others for repair, and returns their size. */
+    /**
+     * Moves the intact records of a damaged segment, reports the others for repair, and returns their size, or {@link
+     * Long#MAX_VALUE} if the disk had no space for the copy.
+     */
     long evacuateSegment(Segment source) {
-        moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true);
-        return damagedBytes;
+        return moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true) ? damagedBytes : Long.MAX_VALUE;
     }
 
-    private void moveRecords(List<Segment> sources, double workFraction, boolean scansIndex) {
+    /** Returns the size of the copies whose sources only wait for a flush or for the end of a snapshot. */
+    long getPendingCopyBytes() {
+        return copiedBytesBySource.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Returns the size of all copies so far. May be called from any thread. */
+    long getTotalCopyBytes() {
+        return totalCopyBytes.get();
+    }
+
+    /** Records that {@code source} was retired. */
+    void removeSource(Segment source) {
+        copiedBytesBySource.remove(source);
+    }
+
+    private boolean moveRecords(List<Segment> sources, double workFraction, boolean scansIndex) {
         damagedBytes = 0;
         dutyCycle = new DutyCycle(segments.getClock(), workFraction);
         Segment output = segments.createSegment(outputBuffer);
@@ -70,16 +96,23 @@ final class SegmentCompactor implements AutoCloseable {
         } else {
             sources.forEach(source -> copyLiveRecords(source, output, moves));
         }
-        output.writeThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION);
-        if (output.getAppendOffset() == 0) {
-            segments.retireSegment(output, segments.getClock().getNanos());
-            return;
+        boolean isEmpty = output.getAppendOffset() == 0;
+        // Waiting for space would block the only thread that frees any.
+        if (isEmpty || !output.tryWriteThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION)) {
+            segments.discardSegment(output);
+            return isEmpty;
         }
         output.seal();
+        totalCopyBytes.addAndGet(output.getFileBytes());
         forEachBatch(
                 moves,
                 (partition, fromIndex, toIndex) ->
                         indexes.get(partition).relocateRecords(moves.get(partition), fromIndex, toIndex));
+        sources.stream()
+                .filter(source -> source.getLiveBytes() == 0)
+                .findFirst()
+                .ifPresent(source -> copiedBytesBySource.put(source, output.getFileBytes()));
+        return true;
     }
 
     boolean startsInPartitionOrder(Segment segment) {

@@ -1,5 +1,6 @@
 package io.twinsite.storage.segment;
 
+import io.twinsite.storage.disk.DiskFull;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.twinsite.storage.CorruptionException;
@@ -120,28 +121,43 @@ public final class Segment {
         return Location.encodeLocation(id, offset, recordBytes);
     }
 
-    /** Makes the buffer durable up to {@code endOffset}. Leaves the disk mostly idle unless {@code isUrgent}. */
+    /** Makes the buffer durable up to {@code endOffset}, and waits for space. Leaves the disk mostly idle unless {@code isUrgent}. */
     public void writeThrough(int endOffset, BooleanSupplier isUrgent) {
+        while (!tryWriteThrough(endOffset, isUrgent)) {
+            clock.pause(DiskFull.RETRY_INTERVAL_NANOS);
+        }
+    }
+
+    /** Like {@link #writeThrough}, but returns false if the disk is full. */
+    public boolean tryWriteThrough(int endOffset, BooleanSupplier isUrgent) {
+        boolean isSyncing = false;
         try (var file = disk.openSegmentFile(fileName)) {
             if (fileBytes == 0) {
+                isSyncing = true;
                 disk.syncDirectory();
             }
-            long position = fileBytes;
-            while (position < endOffset) {
+            while (fileBytes < endOffset) {
                 boolean isPaced = !isUrgent.getAsBoolean();
                 long startNanos = clock.getNanos();
+                long position = fileBytes;
                 long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, endOffset - position);
+                isSyncing = false;
                 file.writeBytes(position, data.asSlice(position, stepBytes).asByteBuffer());
+                isSyncing = true;
                 file.syncData();
-                position += stepBytes;
-                if (isPaced && position < endOffset) {
+                fileBytes = position + stepBytes;
+                if (isPaced && fileBytes < endOffset) {
                     clock.pause(Math.min(MAX_PAUSE_NANOS, (clock.getNanos() - startNanos) * PAUSE_PER_STEP_TIME));
                 }
             }
-            fileBytes = position;
         } catch (IOException exception) {
+            // A failed sync may have lost data, whatever its cause.
+            if (!isSyncing && DiskFull.isCauseOf(exception)) {
+                return false;
+            }
             throw createFailure("write", exception);
         }
+        return true;
     }
 
     /** Serves all later reads from the file, which must be completely written. */

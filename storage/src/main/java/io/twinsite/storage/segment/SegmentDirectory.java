@@ -35,11 +35,7 @@ public final class SegmentDirectory implements SegmentDisk {
 
     @Override
     public SegmentFile openSegmentFile(String name) throws IOException {
-        Path path = directory.resolve(name);
-        if (!Files.exists(path)) {
-            DiskFull.retryWrite(EngineClock.SYSTEM, () -> Files.createFile(path));
-        }
-        return new OpenFile(FileChannel.open(path, StandardOpenOption.WRITE));
+        return new OpenFile(FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     }
 
     @Override
@@ -72,7 +68,7 @@ public final class SegmentDirectory implements SegmentDisk {
         public void writeBytes(long position, ByteBuffer buffer) throws IOException {
             long basePosition = position - buffer.position();
             while (buffer.hasRemaining()) {
-                DiskFull.retryWrite(EngineClock.SYSTEM, () -> channel.write(buffer, basePosition + buffer.position()));
+                channel.write(buffer, basePosition + buffer.position());
             }
         }
 

@@ -1,5 +1,6 @@
 package io.twinsite.storage.segment;
 
+import java.nio.file.NoSuchFileException;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
@@ -84,8 +85,7 @@ public final class SegmentTable implements AutoCloseable {
     public void retireSegment(Segment segment, long nowNanos) {
         segment.closeFile();
         synchronized (this) {
-            segmentsById.set(segment.getId(), null);
-            segmentsByAge.remove(segment);
+            removeSegment(segment);
             if (segment.isMissing()) {
                 usedIds.clear(segment.getId());
                 return;
@@ -93,6 +93,22 @@ public final class SegmentTable implements AutoCloseable {
         }
         spareFiles.addFile(
                 new SpareFile(segment.getId(), getFileName(segment.getId()), segment.getFileBytes(), nowNanos));
+    }
+
+    /** Removes an unsealed segment that no index has referred to, and deletes what was written of it. */
+    public void discardSegment(Segment segment) {
+        String name = getFileName(segment.getId());
+        try {
+            disk.deleteFile(name);
+        } catch (NoSuchFileException _) {
+            // The first write creates the file.
+        } catch (IOException exception) {
+            throw new StorageException("cannot delete segment: file=" + disk.describeFile(name), exception);
+        }
+        synchronized (this) {
+            removeSegment(segment);
+            usedIds.clear(segment.getId());
+        }
     }
 
     /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
@@ -179,6 +195,11 @@ public final class SegmentTable implements AutoCloseable {
         segmentsByAge.add(segment);
         usedIds.set(id);
         return segment;
+    }
+
+    private void removeSegment(Segment segment) {
+        segmentsById.set(segment.getId(), null);
+        segmentsByAge.remove(segment);
     }
 
     private static String getFileName(int id) {
