@@ -101,7 +101,7 @@ final class CompactionPlanner {
             }
             outputBytes += candidate.liveBytes();
             if (sources.size() == MAX_SOURCE_COUNT
-                    || (outputBytes > Math.min(segmentBytes, maxCopyBytes) && !sources.isEmpty())) {
+                    || (outputBytes > Math.min((double) segmentBytes, maxCopyBytes) && !sources.isEmpty())) {
                 break;
             }
             sources.add(candidate.segment());

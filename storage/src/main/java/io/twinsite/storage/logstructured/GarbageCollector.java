@@ -1,13 +1,11 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.FreeSpace;
+import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +107,9 @@ final class GarbageCollector {
     private FreeSpace estimateFreeSpace() {
         Measurement last = measurement;
         long newCopyBytes = compactor.getTotalCopyBytes() - last.totalCopyBytes();
-        return new FreeSpace(Math.max(0, last.space().usableBytes() - newCopyBytes), last.space().isScarce());
+        return new FreeSpace(
+                Math.max(0, last.space().usableBytes() - newCopyBytes),
+                last.space().isScarce());
     }
 
     private void reclaimSegment(Segment segment) {

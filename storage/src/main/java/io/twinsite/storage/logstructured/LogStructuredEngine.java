@@ -1,10 +1,10 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.FreeSpace;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;

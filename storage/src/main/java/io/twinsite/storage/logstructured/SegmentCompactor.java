@@ -1,8 +1,5 @@
 package io.twinsite.storage.logstructured;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Map;
-import java.util.HashMap;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.PartitionIndex;
@@ -15,7 +12,10 @@ import io.twinsite.storage.segment.SegmentTable;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the live records of some segments into one new segment, while the shards keep reading and writing. */

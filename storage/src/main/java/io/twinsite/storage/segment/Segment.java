@@ -1,11 +1,11 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.storage.disk.DiskFull;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;

@@ -1,9 +1,7 @@
 package io.twinsite.storage.segment;
 
 import io.twinsite.files.Directories;
-import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
-import io.twinsite.storage.disk.DiskFull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -35,7 +33,8 @@ public final class SegmentDirectory implements SegmentDisk {
 
     @Override
     public SegmentFile openSegmentFile(String name) throws IOException {
-        return new OpenFile(FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        return new OpenFile(
+                FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     }
 
     @Override
