@@ -20,7 +20,6 @@ class ScarceSpaceTest {
     private static final List<Document> DOCUMENTS = IntStream.range(0, 3000)
             .mapToObj(number -> createDocument(Key.of("pallet-" + number), number + 1, 1000))
             .toList();
-    private static final IntPredicate EVERY_SEVENTH = number -> number % 7 == 0;
 
     private final EngineDisks disks = EngineDisks.createEmpty();
     private final SimulatedEngine engine = new SimulatedEngine(disks);
@@ -43,24 +42,24 @@ class ScarceSpaceTest {
 
     @Test
     void freesLittleGarbageOnlyWhileSpaceIsScarce() {
-        removeDocuments(EVERY_SEVENTH);
+        removeDocuments(ScarceSpaceTest::isSeventh);
         engine.runFor(Duration.ofMinutes(2));
         assertThat(getUsedBytes()).isEqualTo(initialBytes);
 
         runWithCapacity(initialBytes + 20L * SEGMENT_BYTES, Duration.ofMinutes(3));
 
         assertThat(getUsedBytes()).isLessThan(initialBytes * 89 / 100);
-        assertDocumentsRemain(EVERY_SEVENTH);
+        assertDocumentsRemain(ScarceSpaceTest::isSeventh);
     }
 
     @Test
     void freesSpaceWithRoomForOneCopy() {
-        removeDocuments(EVERY_SEVENTH);
+        removeDocuments(ScarceSpaceTest::isSeventh);
 
         runWithCapacity(initialBytes + SEGMENT_BYTES, Duration.ofMinutes(10));
 
         assertThat(getUsedBytes()).isLessThan(initialBytes * 89 / 100);
-        assertDocumentsRemain(EVERY_SEVENTH);
+        assertDocumentsRemain(ScarceSpaceTest::isSeventh);
     }
 
     @Test
@@ -76,7 +75,7 @@ class ScarceSpaceTest {
 
     @Test
     void abandonsCopyWithoutSpaceAndDeletesEmptySegments() {
-        IntPredicate isRemoved = number -> number < 300 || EVERY_SEVENTH.test(number);
+        IntPredicate isRemoved = number -> number < 300 || isSeventh(number);
         // Another program took the space after the last measurement.
         engine.getEngine().setFreeSpace(new FreeSpace(Long.MAX_VALUE, true));
         disks.segmentDisk().setFreeBytes(() -> 0);
@@ -133,6 +132,10 @@ class ScarceSpaceTest {
             assertThat(engine.getDocuments(key).getDocument(key))
                     .isEqualTo(isRemoved.test(number) ? null : DOCUMENTS.get(number));
         }
+    }
+
+    private static boolean isSeventh(int number) {
+        return number % 7 == 0;
     }
 
     private long getUsedBytes() {
