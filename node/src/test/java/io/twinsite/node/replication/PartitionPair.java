@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.store.api.Request;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The two sites' copies of one partition, joined by production replicators on simulated time. */
 final class PartitionPair {
@@ -63,6 +65,23 @@ final class PartitionPair {
         }
         assertThat(east.readDocuments().entrySet())
                 .containsExactlyElementsOf(west.readDocuments().entrySet());
+    }
+
+    /** Submits {@code request} to {@code host} in each turn of {@code duration}, and returns the answers in order. */
+    List<String> submitRepeatedly(PartitionHost host, Request request, Duration duration) {
+        var answers = new ArrayList<List<String>>();
+        for (long remaining = duration.dividedBy(TURN); remaining > 0; remaining--) {
+            answers.add(host.submitRequest(request));
+            advanceTime(TURN);
+        }
+        return answers.stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns the reason and the loser's body of each conflict record at both sites. */
+    List<String> describeConflicts() {
+        return Stream.concat(east.listConflicts().stream(), west.listConflicts().stream())
+                .map(conflict -> conflict.reason() + " " + PartitionHost.decodeBody(conflict.loserContent()))
+                .toList();
     }
 
     private void runTurn(PartitionHost host, PartitionHost peer) {
