@@ -1,0 +1,111 @@
+"""Runs `twinsite bench` and, during its measured period, the latency floor's probe."""
+
+import base64
+import json
+import re
+import ssl
+import subprocess
+import sys
+import time
+import urllib.request
+from argparse import Namespace
+from collections import Counter
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+from cluster_file import Cluster, read_cluster
+from latency_floor import measure_floor
+from node_sampler import get_next_sample_time
+
+BENCH_START_SECONDS = 8
+SCRAPE_TIMEOUT_SECONDS = 30
+ZIPF_EXPONENTS = {"uniform": "0", "zipf": "0.99"}
+CHECK_START_LINE = "Waiting for the sites to converge."
+HISTOGRAM_PATTERN = re.compile(r"^twinsite_(\w+)_seconds_(bucket|sum)\{(.*)\} (\S+)$", re.MULTILINE)
+LABEL_PATTERN = re.compile(r'(\w+)="([^"]*)"')
+
+
+def create_bench_command(options: Namespace, cluster_directory: Path) -> list[str]:
+    return [
+        *(str(options.client_launcher or options.launcher), "bench", "--json", "--ignore-service-level"),
+        *(
+            f"--directory={cluster_directory}",
+            f"--keys={options.keys}",
+            "--key-prefix=w",
+            f"--threads={options.threads}",
+        ),
+        *(f"--client-count={options.client_count}", f"--client-index={options.client_index}"),
+        *options.bench_option,
+    ]
+
+
+def preload_documents(options: Namespace, cluster_directory: Path) -> None:
+    """Ends `bench` where it would start to read every document back."""
+    command = [*create_bench_command(options, cluster_directory), "--rate=10", "--warmup=0s", "--duration=1s"]
+    with subprocess.Popen([*command, "--no-importers"], stderr=subprocess.PIPE, text=True) as bench:
+        try:
+            for line in bench.stderr or []:
+                if line.startswith(CHECK_START_LINE):
+                    return
+                print(line, end="", file=sys.stderr)
+        finally:
+            bench.terminate()
+    raise SystemExit(f"the preload failed: exit_code={bench.returncode}")
+
+
+def scrape_histograms(cluster: Cluster) -> Counter[str]:
+    """Returns all nodes' sums by `HISTOGRAM UPPER_BOUND` and `HISTOGRAM sum`. Releases before 0.2.0 have none."""
+    credentials = base64.b64encode(f"{cluster.username}:{cluster.password}".encode()).decode()
+    context = ssl.create_default_context(cafile=cluster.ca_file)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    opener.addheaders = [("Authorization", f"Basic {credentials}")]
+    totals: Counter[str] = Counter()
+    for node in cluster.nodes:
+        with opener.open(f"{node.http_url}/metrics", timeout=SCRAPE_TIMEOUT_SECONDS) as response:
+            for name, suffix, labels, value in HISTOGRAM_PATTERN.findall(response.read().decode()):
+                bound = dict(LABEL_PATTERN.findall(labels)).get("le", suffix)
+                totals[f"{name} {bound}"] += round(float(value) * (1e6 if suffix == "sum" else 1))
+    return totals
+
+
+def run_load(options: Namespace, cluster_directory: Path, output_directory: Path) -> None:
+    """Writes this client's part of the run `options.name` to `output_directory`."""
+    cluster = read_cluster(cluster_directory)
+    start_time = get_next_sample_time((options.start_at or time.time() + BENCH_START_SECONDS) + options.warmup)
+    end_time = start_time + options.duration
+    warmup_start = datetime.fromtimestamp(start_time - options.warmup, UTC)
+    command = [
+        *create_bench_command(options, cluster_directory),
+        *("--skip-preload", f"--start-at={warmup_start:%FT%TZ}", f"--zipf={ZIPF_EXPONENTS[options.distribution]}"),
+        *(f"--warmup={options.warmup}s", f"--duration={options.duration}s"),
+        f"--concurrency={options.concurrency}" if options.concurrency else f"--rate={options.rate}",
+        *([] if options.importers else ["--no-importers"]),
+    ]
+    bench_file = output_directory / f"{options.name}.{options.client_index}.bench.json"
+    with bench_file.open("w") as output, subprocess.Popen(command, stdout=output) as bench:
+        try:
+            with suppress(subprocess.TimeoutExpired):
+                raise SystemExit(f"bench ended during the warm-up: exit_code={bench.wait(start_time - time.time())}")
+            if options.client_index == 0:
+                run = observe_period(cluster, start_time, end_time)
+                (output_directory / f"{options.name}.run.json").write_text(json.dumps(run))
+            bench.wait()
+        finally:
+            bench.terminate()
+    if bench_file.stat().st_size == 0:
+        raise SystemExit(f"bench ended without a report: exit_code={bench.returncode}")
+
+
+def observe_period(cluster: Cluster, start_time: int, end_time: int) -> dict[str, object]:
+    initial_histograms = scrape_histograms(cluster)
+    floor_millis = measure_floor(cluster.nodes, end_time)
+    histograms = scrape_histograms(cluster)
+    histograms.subtract(initial_histograms)
+    return {
+        "start_time": start_time,
+        "end_time": end_time,
+        "node_count": len(cluster.nodes),
+        "floor_millis": floor_millis,
+        "histograms": histograms,
+    }
