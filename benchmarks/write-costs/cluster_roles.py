@@ -69,7 +69,7 @@ def run_local(options: Namespace) -> bool:
     output_directory.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=output_directory))
     jvm_options = get_jvm_options(output_directory, "node") + options.jvm_option
-    with Workers() as workers:
+    with Workers() as workers, Workers() as evictors:
         workers.callback(shutil.rmtree, directory)
         workers.callback(shutil.copytree, directory / "logs", output_directory / "logs", dirs_exist_ok=True)
         workers.callback(subprocess.run, [options.launcher, "down", f"--directory={directory}"], stdout=sys.stderr)
@@ -87,8 +87,8 @@ def run_local(options: Namespace) -> bool:
             pid = json.loads((directory / "run" / f"{name}.json").read_text())["pid"]
             workers.observe_node(directory, directory / name, pid, output_directory)
             if options.cold:
-                workers.start_worker(evict_segments, pid)
-        run_load(options, directory, output_directory)
+                evictors.start_worker(evict_segments, pid)
+        run_load(options, directory, output_directory, on_measured=evictors.close)
     print(f"Logs, samples and the report as JSON: {output_directory}", file=sys.stderr)
     return report_runs(output_directory, options.launcher, options.name)
 

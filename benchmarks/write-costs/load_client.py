@@ -10,6 +10,7 @@ import time
 import urllib.request
 from argparse import Namespace
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -69,8 +70,10 @@ def scrape_histograms(cluster: Cluster) -> Counter[str]:
     return totals
 
 
-def run_load(options: Namespace, cluster_directory: Path, output_directory: Path) -> None:
-    """Writes this client's part of the run `options.name` to `output_directory`."""
+def run_load(
+    options: Namespace, cluster_directory: Path, output_directory: Path, on_measured: Callable[[], None]
+) -> None:
+    """Writes this client's files to `output_directory`. `on_measured` runs before `bench` checks the history."""
     cluster = read_cluster(cluster_directory)
     start_time = get_next_sample_time((options.start_at or time.time() + BENCH_START_SECONDS) + options.warmup)
     end_time = start_time + options.duration
@@ -90,6 +93,7 @@ def run_load(options: Namespace, cluster_directory: Path, output_directory: Path
             if options.client_index == 0:
                 run = observe_period(cluster, start_time, end_time)
                 (output_directory / f"{options.name}.run.json").write_text(json.dumps(run))
+            on_measured()
             bench.wait()
         finally:
             bench.terminate()

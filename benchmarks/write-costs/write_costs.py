@@ -86,7 +86,7 @@ def run_client(options: Namespace) -> bool:
         raise SystemExit(f"--client-count needs --start-at: client_count={options.client_count}")
     options.output.mkdir(parents=True, exist_ok=True)
     wait_until_healthy(options)
-    run_load(options, options.cluster, options.output)
+    run_load(options, options.cluster, options.output, on_measured=lambda: None)
     return True
 
 
