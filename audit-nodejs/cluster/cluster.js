@@ -14,6 +14,12 @@ export const HEAP_MEBIBYTES = 768;
 export const JVM_OPTION = "-XX:TieredStopAtLevel=1";
 export const TUNING = { election_timeout: "1s", cache_size: "64MiB", wal_size: "64MiB", wal_segment_size: "32MiB" };
 export const NO_ALERTS = /^\[\]$/;
+
+/**
+ * Omits `disk_low`, because its forecast includes every other program that writes to the host's file system.
+ * @param {{cause: string}[]} alerts
+ */
+const formatAlerts = (alerts) => JSON.stringify(alerts.filter(({ cause }) => cause !== "disk_low"));
 export const runProgram = promisify(execFile);
 
 const COMMAND_TIMEOUT_MILLIS = 300_000;
@@ -84,7 +90,7 @@ export class Cluster {
     let alerts;
     do {
       await sleep(STATUS_INTERVAL_MILLIS);
-      alerts = await this.readStatus().then((status) => JSON.stringify(status.alerts), String);
+      alerts = await this.readStatus().then((status) => formatAlerts(status.alerts), String);
       if (performance.now() > deadline) {
         throw new Error(`timed out waiting for the status: expected=${expected}, alerts=${alerts}`);
       }
