@@ -1,5 +1,7 @@
 package io.twinsite.storage.memory;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
 import io.twinsite.storage.segment.SegmentDisk;
@@ -25,6 +27,7 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** The directory as of the last sync, followed by its state after each later change. */
     private final List<SortedMap<String, MemoryFile>> directoryVersions = new ArrayList<>();
 
+    private final Set<String> unreadableNames = new HashSet<>();
     private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private long remainingOperationCount = Long.MAX_VALUE;
     private boolean isNextSyncFailing;
@@ -64,6 +67,16 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** Makes one random sector unreadable until it is written: reads fail, and a mapping shows zeros. */
     public void failRandomSector(RandomGenerator random) {
         pickFile(random).ifPresent(file -> file.failSector(random.nextLong(file.getSizeBytes())));
+    }
+
+    /** Like {@link #failRandomSector}, for the sector at {@code position}. */
+    public void failSector(String name, long position) throws IOException {
+        getFile(name).failSector(position);
+    }
+
+    /** Makes every later access to the file {@code name} fail, although the directory lists it. */
+    public void failInode(String name) {
+        unreadableNames.add(name);
     }
 
     public void flipBit(String name, long bitIndex) throws IOException {
@@ -127,6 +140,13 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     @Override
     public SegmentMapping mapFile(String name) throws IOException {
         return getFile(name).addMapping();
+    }
+
+    @Override
+    public void readUncached(String name, long position, ByteBuffer target) throws IOException {
+        waitForDevice();
+        MemoryFile file = getFile(name);
+        target.put(file.readBytes(position, Math.clamp(file.getSizeBytes() - position, 0, target.remaining())));
     }
 
     @Override
@@ -206,6 +226,9 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     }
 
     private MemoryFile getFile(String name) throws IOException {
+        if (unreadableNames.contains(name)) {
+            throw new IOException(name + ": Input/output error");
+        }
         MemoryFile file = files.get(name);
         if (file == null) {
             throw new NoSuchFileException(name);

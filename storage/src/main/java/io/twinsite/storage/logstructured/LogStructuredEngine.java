@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.FreeSpace;
@@ -36,25 +37,37 @@ public final class LogStructuredEngine implements StorageEngine {
     private final SegmentTable segments;
     private final GarbageCollector garbageCollector;
 
-    /**
-     * Opens or creates the engine in the existing {@code directory}.
-     *
-     * @throws CorruptionException if a file is damaged or missing
-     */
+    /** Like the next constructor, for an engine that writes only the formats that every release can read. */
     public LogStructuredEngine(Path directory, EngineOptions options) {
-        this(directory, options, Location.MAX_SEGMENT_BYTES);
+        this(directory, options, new ClusterVersion(ClusterVersion.V1));
+    }
+
+    /**
+     * Opens or creates the engine in the existing {@code directory}. A damaged or missing segment fails only the reads of
+     * its records.
+     *
+     * @throws CorruptionException if the store is damaged or missing
+     */
+    public LogStructuredEngine(Path directory, EngineOptions options, ClusterVersion clusterVersion) {
+        this(new FileEnvironment(directory, options.cacheBytes()), options, Location.MAX_SEGMENT_BYTES, clusterVersion);
     }
 
     LogStructuredEngine(Path directory, EngineOptions options, int segmentBytes) {
         this(new FileEnvironment(directory, options.cacheBytes()), options, segmentBytes);
     }
 
-    /** Opens or creates the engine in {@code environment}, with segments that are full at {@code segmentBytes}. */
+    /** Opens or creates the engine in {@code environment}, with the latest formats and segments that are full at {@code segmentBytes}. */
     public LogStructuredEngine(EngineEnvironment environment, EngineOptions options, int segmentBytes) {
+        this(environment, options, segmentBytes, ClusterVersion.createLatest());
+    }
+
+    LogStructuredEngine(
+            EngineEnvironment environment, EngineOptions options, int segmentBytes, ClusterVersion clusterVersion) {
         this.environment = environment;
         try {
             store = addResource(environment.openStore());
-            segments = addResource(new SegmentTable(environment.openSegmentDisk(), environment.getClock()));
+            segments = addResource(
+                    new SegmentTable(environment.openSegmentDisk(), environment.getClock(), clusterVersion));
             garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
@@ -100,7 +113,7 @@ public final class LogStructuredEngine implements StorageEngine {
         var epochs = new ReclamationEpochs(options.shardCount());
         var compactor = addResource(new SegmentCompactor(segments, indexes));
         var sorter = new SegmentSorter(compactor, options.flushInterval());
-        var scrubber = new SegmentScrubber(segments, indexes, compactor, options.flushInterval());
+        var scrubber = new SegmentScrubber(segments, indexes, compactor, epochs, options.flushInterval());
         var shared = new SharedComponents(
                 segments,
                 indexes,

@@ -125,7 +125,7 @@ final class SegmentCompactor implements AutoCloseable {
                 return false;
             }
             previousPartition = record.partition();
-            offset += (int) record.bytes().byteSize();
+            offset += record.sizeBytes();
         }
         return true;
     }
@@ -173,9 +173,7 @@ final class SegmentCompactor implements AutoCloseable {
             long position = moves.getPosition(index);
             try {
                 moves.setNewLocation(
-                        index,
-                        output.appendRecord(codec.readVerifiedRecord(
-                                segments.getSegment(location), location, partition, position)));
+                        index, codec.copyRecord(segments.getSegment(location), location, partition, position, output));
             } catch (CorruptionException _) {
                 // The record stays in its segment until a repair or a write replaces it.
                 moves.setNewLocation(index, location);
@@ -195,7 +193,7 @@ final class SegmentCompactor implements AutoCloseable {
             if (record == null) {
                 break;
             }
-            int recordBytes = (int) record.bytes().byteSize();
+            int recordBytes = record.sizeBytes();
             long location = Location.encodeLocation(source.getId(), offset, recordBytes);
             records.get(record.partition()).addRecord(ScanOrder.getPosition(record.key()), location);
             offset += recordBytes;

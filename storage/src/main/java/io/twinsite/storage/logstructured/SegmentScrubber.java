@@ -5,21 +5,28 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.NativeMemory;
 import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads every sealed segment once per pass, sequentially and at a limited rate, and evacuates the segments in which it
+ * Reads every segment from the disk once per pass, sequentially and at a limited rate, and evacuates the segments in which it
  * or any other reader found damage. It runs on the garbage collector's thread, so no segment is retired under it.
  */
 final class SegmentScrubber {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentScrubber.class);
     private static final long BYTES_PER_SECOND = 16 << 20;
     /** One day at the default flush interval. */
     private static final int INTERVALS_PER_PASS = 8640;
@@ -29,6 +36,7 @@ final class SegmentScrubber {
     private final SegmentTable segments;
     private final List<PartitionIndex> indexes;
     private final SegmentCompactor compactor;
+    private final ReclamationEpochs epochs;
     private final long intervalNanos;
     private final RecordCodec codec = new RecordCodec();
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
@@ -45,7 +53,12 @@ final class SegmentScrubber {
 
     /** The first pass starts after one {@code flushInterval}. */
     SegmentScrubber(
-            SegmentTable segments, List<PartitionIndex> indexes, SegmentCompactor compactor, Duration flushInterval) {
+            SegmentTable segments,
+            List<PartitionIndex> indexes,
+            SegmentCompactor compactor,
+            ReclamationEpochs epochs,
+            Duration flushInterval) {
+        this.epochs = epochs;
         this.segments = segments;
         this.indexes = indexes;
         this.compactor = compactor;
@@ -76,10 +89,10 @@ final class SegmentScrubber {
             return;
         }
         if (!isPassRunning) {
-            isPassRunning = true;
-            passStartNanos = nowNanos;
-            passSegmentCount = sealed.size();
-            uncheckedSegments.addAll(sealed);
+            startPass(sealed, nowNanos);
+        }
+        if (!uncheckedSegments.isEmpty() && !uncheckedSegments.element().isSealed()) {
+            return;
         }
         long checkedBytes = checkNextSegment();
         nextCheckNanos = nowNanos
@@ -96,6 +109,27 @@ final class SegmentScrubber {
                 Duration.ZERO);
     }
 
+    private void startPass(List<Segment> sealed, long nowNanos) {
+        var ordered = new ArrayList<>(sealed);
+        // An arbitrary start lets a node that restarts before its passes end still check every segment.
+        Collections.rotate(ordered, Long.hashCode(nowNanos));
+        uncheckedSegments.addAll(ordered);
+        // A shard with few writes would keep its open segment, whose file nothing reads, indefinitely.
+        if (progress.completedPassCount() > 0) {
+            for (Segment segment : segments.listSegments()) {
+                if (!segment.isSealed()) {
+                    segment.requestSeal();
+                    uncheckedSegments.add(segment);
+                    // Makes every shard flush, even an idle one.
+                    epochs.startEpoch();
+                }
+            }
+        }
+        isPassRunning = true;
+        passStartNanos = nowNanos;
+        passSegmentCount = uncheckedSegments.size();
+    }
+
     // Repairs shrink the segment. Evacuating it again reports the records that the last report had no room for.
     private boolean isEvacuationDue(Segment segment, long nowNanos) {
         if (!segment.isDamaged() || segment.getLiveBytes() == 0) {
@@ -108,6 +142,11 @@ final class SegmentScrubber {
 
     private void evacuateSegment(Segment segment) {
         long remainingBytes = compactor.evacuateSegment(segment);
+        if (remainingBytes == 0) {
+            LOGGER.info("moved all records of a suspect segment: file={}", segment.describeFile());
+        } else if (!evacuationBySegment.containsKey(segment)) {
+            LOGGER.warn("a segment has damaged records, which wait for their repair: file={}", segment.describeFile());
+        }
         evacuationBySegment.put(segment, new Evacuation(segments.getClock().getNanos(), remainingBytes));
     }
 
@@ -119,26 +158,29 @@ final class SegmentScrubber {
             return 0;
         }
         evacuationBySegment.remove(segment);
+        MemorySegment buffer = NativeMemory.allocateMemory(Math.max(1, segment.getFileBytes()));
         try {
             // Live bytes only fall, so a smaller sum shows an index entry whose record is not in the file.
-            if (sumIntactLiveBytes(segment) < segment.getLiveBytes()) {
+            if (sumIntactLiveBytes(segment, buffer) < segment.getLiveBytes()) {
                 segment.markDamaged();
             }
         } catch (CorruptionException _) {
             segment.markDamaged();
+        } finally {
+            NativeMemory.freeMemory(buffer);
         }
         return segment.getFileBytes();
     }
 
-    private long sumIntactLiveBytes(Segment segment) {
+    private long sumIntactLiveBytes(Segment segment, MemorySegment buffer) {
         var dutyCycle = new DutyCycle(segments.getClock(), SegmentCompactor.MIN_WORK_FRACTION);
-        segment.loadPrefix(segment.getFileBytes(), readBuffer);
+        Segment onDisk = segment.readUncached(buffer, readBuffer, dutyCycle::pauseIfDue);
         long liveBytes = 0;
         int offset = 0;
         while (offset <= segment.getLastRecordOffset()) {
-            RecordCodec.RawRecord record = codec.readRawRecord(segment, offset);
-            codec.verifyBody(segment, offset);
-            int recordBytes = (int) record.bytes().byteSize();
+            RecordCodec.RawRecord record = codec.readRawRecord(onDisk, offset);
+            codec.verifyBody(onDisk, offset);
+            int recordBytes = record.sizeBytes();
             long location = Location.encodeLocation(segment.getId(), offset, recordBytes);
             if (indexes.get(record.partition()).isRecordLive(ScanOrder.getPosition(record.key()), location)) {
                 liveBytes += Location.getRoundedBytes(location);

@@ -9,7 +9,9 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ScanOrder;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is a head (checksum, head length, body length, body checksum, partition, key, metadata, and optional
  * content with an empty body) followed by the body. The two checksums let a read skip the body.
+ *
+ * <p>From {@link io.twinsite.model.ClusterVersion#V2}, a record is <em>bound</em> to its location: its head's checksum
+ * is XORed with a hash of the segment ID and the offset. A record that remains from a recycled file's previous use
+ * therefore reads as damaged, even if it has the expected key and size.
  */
 public final class RecordCodec {
     private static final int HEAD_BYTES_OFFSET = 4;
@@ -27,18 +33,22 @@ public final class RecordCodec {
     private static final int FIXED_BYTES = 16;
     private static final byte[] BLANK_FIXED_FIELDS = new byte[FIXED_BYTES];
     private static final int MAX_REUSED_BUFFER_BYTES = 128 << 10;
+    private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     private final ByteWriter writer = new ByteWriter();
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
     private final CRC32C crc = new CRC32C();
-    // The fixed fields of the head that was read last.
+    // The head that was read last, which the next copy overwrites, and its fixed fields.
+    private byte[] headBuffer = reusedBuffer;
+    private int headChecksum;
     private int headBytes;
     private int bodyBytes;
     private int bodyChecksum;
 
-    /** The identity and the encoded bytes of a record whose head was verified. */
-    public record RawRecord(int partition, Key key, MemorySegment bytes) {}
+    /** The identity and the size of a record whose head was verified. */
+    public record RawRecord(int partition, Key key, int sizeBytes) {}
 
     /** Returns a record's head, which is valid until the next call. The body of {@code content} must follow it. */
     public MemorySegment encodeHead(int partition, Key key, DocumentMetadata metadata, @Nullable Content content) {
@@ -69,6 +79,7 @@ public final class RecordCodec {
     /** Reads the content at {@code location}, and verifies that the record belongs to {@code key}. */
     public Content readContent(Segment segment, long location, Key key) {
         int offset = Location.getOffset(location);
+        segment.loadColdRecord(location, /* includesBody= */ true, reusedView);
         Content content = readContentOfHead(segment, location, key);
         byte[] body = new byte[bodyBytes];
         copyBytes(segment, offset + headBytes, body, bodyBytes);
@@ -92,30 +103,54 @@ public final class RecordCodec {
     /** Verifies only the head. The caller has loaded the record with {@link Segment#loadPrefix}. */
     public RawRecord readRawRecord(Segment segment, int offset) {
         ByteReader head = readHead(segment, offset);
-        return new RawRecord(
-                head.readVarInt(), Key.readFrom(head), segment.getData().asSlice(offset, headBytes + bodyBytes));
+        return new RawRecord(head.readVarInt(), Key.readFrom(head), headBytes + bodyBytes);
     }
 
-    /** Returns the bytes of a whole record, if they are intact and belong to the index entry at {@code position}. */
-    public MemorySegment readVerifiedRecord(Segment segment, long location, int partition, long position) {
+    /**
+     * Appends a record to {@code output} and returns its new location.
+     *
+     * @throws CorruptionException unless the record is intact and belongs to the index entry at {@code position}
+     */
+    public long copyRecord(Segment source, long location, int partition, long position, Segment output) {
         int offset = Location.getOffset(location);
-        RawRecord record = readRawRecord(segment, offset);
-        if (!matchesLocation(segment, location)
+        RawRecord record = readRawRecord(source, offset);
+        if (!matchesLocation(source, location)
                 || record.partition() != partition
                 || ScanOrder.getPosition(record.key()) != position) {
-            throw segment.reportDamage(offset);
+            throw source.reportDamage(offset);
         }
-        verifyBody(segment, offset);
-        return record.bytes();
+        // The copy consists of the verified bytes, because a second read of the mapping could return others.
+        MemorySegment copy = output.getData().asSlice(output.getAppendOffset(), record.sizeBytes());
+        MemorySegment.copy(headBuffer, 0, copy, JAVA_BYTE, 0, headBytes);
+        copy.set(INT, 0, headChecksum);
+        readBody(source, offset, copy);
+        return bindRecord(output, output.commitRecord(record.sizeBytes()));
+    }
+
+    /** Binds the record just appended at {@code location}, if {@code segment} binds its records. Returns {@code location}. */
+    static long bindRecord(Segment segment, long location) {
+        if (segment.bindsRecords()) {
+            int offset = Location.getOffset(location);
+            MemorySegment data = segment.getData();
+            data.set(INT, offset, data.get(INT, offset) ^ computeChecksumMask(segment, offset));
+        }
+        return location;
     }
 
     /** Verifies the body of the record at {@code offset}, which the last call must have read. */
     public void verifyBody(Segment segment, int offset) {
+        readBody(segment, offset, null);
+    }
+
+    private void readBody(Segment segment, int offset, @Nullable MemorySegment recordCopy) {
         crc.reset();
         for (int checkedBytes = 0; checkedBytes < bodyBytes; checkedBytes += reusedBuffer.length) {
             int length = Math.min(reusedBuffer.length, bodyBytes - checkedBytes);
             copyBytes(segment, offset + headBytes + checkedBytes, reusedBuffer, length);
             crc.update(reusedBuffer, 0, length);
+            if (recordCopy != null) {
+                MemorySegment.copy(reusedBuffer, 0, recordCopy, JAVA_BYTE, (long) headBytes + checkedBytes, length);
+            }
         }
         if ((int) crc.getValue() != bodyChecksum) {
             throw segment.reportDamage(offset);
@@ -139,7 +174,7 @@ public final class RecordCodec {
     }
 
     private ByteReader readIndexedHead(Segment segment, long location) {
-        segment.loadColdRecord(location, reusedView);
+        segment.loadColdRecord(location, /* includesBody= */ false, reusedView);
         ByteReader head = readHead(segment, Location.getOffset(location));
         if (!matchesLocation(segment, location)) {
             throw segment.reportDamage(Location.getOffset(location));
@@ -155,7 +190,7 @@ public final class RecordCodec {
     /** Returns a reader at the partition. */
     private ByteReader readHead(Segment segment, int offset) {
         copyBytes(segment, offset, reusedBuffer, FIXED_BYTES);
-        int headChecksum = reusedView.clear().getInt(0);
+        int storedChecksum = reusedView.clear().getInt(0);
         headBytes = reusedView.getInt(HEAD_BYTES_OFFSET);
         bodyBytes = reusedView.getInt(BODY_BYTES_OFFSET);
         bodyChecksum = reusedView.getInt(BODY_CHECKSUM_OFFSET);
@@ -164,20 +199,23 @@ public final class RecordCodec {
                 || (long) offset + headBytes + bodyBytes > segment.getData().byteSize()) {
             throw segment.reportDamage(offset);
         }
-        byte[] bytes = headBytes <= reusedBuffer.length ? reusedBuffer : new byte[headBytes];
-        copyBytes(segment, offset, bytes, headBytes);
-        if (computeChecksum(bytes, Integer.BYTES, headBytes - Integer.BYTES) != headChecksum) {
+        headBuffer = headBytes <= reusedBuffer.length ? reusedBuffer : new byte[headBytes];
+        copyBytes(segment, offset, headBuffer, headBytes);
+        headChecksum = computeChecksum(headBuffer, Integer.BYTES, headBytes - Integer.BYTES);
+        if (storedChecksum != headChecksum && storedChecksum != (headChecksum ^ computeChecksumMask(segment, offset))) {
             throw segment.reportDamage(offset);
         }
-        return new ByteReader(bytes, FIXED_BYTES, headBytes - FIXED_BYTES);
+        return new ByteReader(headBuffer, FIXED_BYTES, headBytes - FIXED_BYTES);
     }
 
     private void copyBytes(Segment segment, int offset, byte[] target, int length) {
-        MemorySegment data = segment.getData();
-        if (length > data.byteSize() - offset || !segment.isReadable(offset, length, reusedView)) {
-            throw segment.reportDamage(offset);
-        }
-        MemorySegment.copy(data, JAVA_BYTE, offset, target, 0, length);
+        segment.copyBytes(offset, target, length, reusedView);
+    }
+
+    /** Never returns 0, which would make a bound record valid everywhere. The function is part of the disk format. */
+    private static int computeChecksumMask(Segment segment, int offset) {
+        long address = (long) segment.getId() * Location.MAX_SEGMENT_BYTES + offset;
+        return (int) (address * FIBONACCI_MULTIPLIER >>> Integer.SIZE) | 1;
     }
 
     private int computeChecksum(byte[] bytes, int offset, int length) {

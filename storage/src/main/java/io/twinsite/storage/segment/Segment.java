@@ -23,12 +23,14 @@ public final class Segment {
     private static final int PAUSE_PER_STEP_TIME = 8;
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final byte[] NO_BYTES = {};
+    /** Holds most records whole, and nearly every head. */
+    private static final int COLD_HEAD_BYTES = 64 << 10;
 
     private final int id;
     private final String fileName;
     private final SegmentDisk disk;
     private final EngineClock clock;
+    private final boolean bindsRecords;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicInteger lastRecordOffset = new AtomicInteger();
     private volatile MemorySegment data;
@@ -36,12 +38,14 @@ public final class Segment {
     private volatile long fileBytes;
     private volatile boolean isDamaged;
     private volatile boolean hasReadFailed;
+    private volatile boolean isSealRequested;
     private int appendOffset;
 
     // A racy hint: a lost update only delays a refresh.
     private boolean wasResidencyQueried;
 
-    Segment(int id, String fileName, SegmentDisk disk, EngineClock clock, MemorySegment buffer) {
+    Segment(int id, String fileName, SegmentDisk disk, EngineClock clock, MemorySegment buffer, boolean bindsRecords) {
+        this.bindsRecords = bindsRecords;
         this.id = id;
         this.fileName = fileName;
         this.disk = disk;
@@ -83,6 +87,25 @@ public final class Segment {
         return mapping != null;
     }
 
+    /** Makes the shard's next flush seal the segment although it is not full. */
+    public void requestSeal() {
+        isSealRequested = true;
+    }
+
+    boolean isSealRequested() {
+        return isSealRequested;
+    }
+
+    /** Returns whether all records are known to be bound to their locations (see {@link RecordCodec}). */
+    boolean bindsRecords() {
+        return bindsRecords;
+    }
+
+    /** Returns the path of the file, for messages. */
+    public String describeFile() {
+        return disk.describeFile(fileName);
+    }
+
     /** Returns whether a record may be damaged. The scrub then moves the intact records to another segment. */
     public boolean isDamaged() {
         return isDamaged;
@@ -92,7 +115,7 @@ public final class Segment {
         isDamaged = true;
     }
 
-    /** Seals a segment to which the index refers although it has no file. */
+    /** Seals a segment whose file does not exist or cannot be opened. */
     void markMissing() {
         mapping = new MissingFileMapping();
         markDamaged();
@@ -106,16 +129,16 @@ public final class Segment {
         return data;
     }
 
-    /** Copies {@code record} into the buffer and returns its location. */
-    public long appendRecord(MemorySegment record) {
-        return appendRecord(record, NO_BYTES);
+    /** Copies a record into the buffer and returns its location. */
+    long appendRecord(MemorySegment head, byte[] body) {
+        MemorySegment.copy(head, 0, data, appendOffset, head.byteSize());
+        MemorySegment.copy(body, 0, data, JAVA_BYTE, appendOffset + head.byteSize(), body.length);
+        return commitRecord((int) head.byteSize() + body.length);
     }
 
-    long appendRecord(MemorySegment head, byte[] body) {
+    /** Accepts the record that the caller wrote at the append offset, and returns its location. */
+    long commitRecord(int recordBytes) {
         int offset = appendOffset;
-        int recordBytes = (int) head.byteSize() + body.length;
-        MemorySegment.copy(head, 0, data, offset, head.byteSize());
-        MemorySegment.copy(body, 0, data, JAVA_BYTE, offset + head.byteSize(), body.length);
         appendOffset += recordBytes;
         lastRecordOffset.setRelease(offset);
         return Location.encodeLocation(id, offset, recordBytes);
@@ -163,31 +186,27 @@ public final class Segment {
     /** Serves all later reads from the file, which must be completely written. */
     public void seal() {
         try {
-            if (appendOffset > 0) {
-                try (var file = disk.openSegmentFile(fileName)) {
-                    // A recycled file may be longer than its new records.
-                    file.truncateTo(appendOffset);
-                }
+            try (var file = disk.openSegmentFile(fileName)) {
+                // A recycled file may be longer than its new records.
+                file.truncateTo(appendOffset);
             }
-            SegmentMapping newMapping = disk.mapFile(fileName);
-            fileBytes = newMapping.getData().byteSize();
-            data = newMapping.getData();
-            mapping = newMapping;
+            mapFile();
         } catch (IOException exception) {
             throw createFailure("map", exception);
         }
     }
 
+    void mapFile() throws IOException {
+        SegmentMapping newMapping = disk.mapFile(fileName);
+        fileBytes = newMapping.getData().byteSize();
+        data = newMapping.getData();
+        mapping = newMapping;
+    }
+
     /** Returns whether the record was in memory at the last refresh or has been loaded since. Makes no system call. */
     public boolean isResident(long location) {
         SegmentMapping current = mapping;
-        if (current == null) {
-            return true;
-        }
-        if (!wasResidencyQueried) {
-            wasResidencyQueried = true;
-        }
-        return current.isResident(Location.getOffset(location), getEndOffset(location));
+        return current == null || isResident(current, Location.getOffset(location), getEndOffset(location));
     }
 
     /** Asks the kernel which pages are cached, if {@link #isResident} was called since; returns whether it asked. */
@@ -205,16 +224,59 @@ public final class Segment {
         loadRange(Location.getOffset(location), getEndOffset(location), scratch);
     }
 
-    /** Loads an uncached record with a system call, because an I/O error in a page fault cannot be handled. */
-    void loadColdRecord(long location, ByteBuffer scratch) {
-        if (!isResident(location)) {
-            tryLoadRange(Location.getOffset(location), getEndOffset(location), scratch);
+    /** Loads an uncached record with a system call, because a page fault that waits delays every JVM safepoint. */
+    void loadColdRecord(long location, boolean includesBody, ByteBuffer scratch) {
+        SegmentMapping current = mapping;
+        long offset = Location.getOffset(location);
+        long endOffset = Math.min(getEndOffset(location), includesBody ? Long.MAX_VALUE : offset + COLD_HEAD_BYTES);
+        if (current != null && !isResident(current, offset, endOffset)) {
+            tryLoadRange(offset, endOffset, scratch);
         }
     }
 
-    /** Returns whether the mapping may be accessed in the range. Asks the disk only once a read of the file has failed. */
-    boolean isReadable(int offset, int length, ByteBuffer scratch) {
-        return !hasReadFailed || tryLoadRange(offset, (long) offset + length, scratch);
+    /**
+     * Copies {@code length} bytes to the start of {@code target}. May overwrite {@code scratch} first.
+     *
+     * @throws CorruptionException if the file is too short or unreadable there
+     */
+    void copyBytes(int offset, byte[] target, int length, ByteBuffer scratch) {
+        MemorySegment source = data;
+        if (length > source.byteSize() - offset
+                || (hasReadFailed && !tryLoadRange(offset, (long) offset + length, scratch))) {
+            throw reportDamage(offset);
+        }
+        try {
+            MemorySegment.copy(source, JAVA_BYTE, offset, target, 0, length);
+            // The JVM turns a failed page fault into an InternalError, which compiled code throws at some later time,
+            // but no later than the return from a native method. This is one of the cheapest.
+            var _ = Thread.holdsLock(this);
+        } catch (InternalError _) {
+            hasReadFailed = true;
+            throw reportDamage(offset);
+        }
+    }
+
+    /**
+     * Returns a temporary segment with what the disk holds, which the page cache may hide.
+     *
+     * @param buffer has the size of the file, and receives its content
+     * @throws CorruptionException if the file is missing, short or unreadable
+     */
+    public Segment readUncached(MemorySegment buffer, ByteBuffer scratch, Runnable betweenReads) {
+        for (int offset = 0; offset < buffer.byteSize(); offset += scratch.capacity()) {
+            long length = Math.min(scratch.capacity(), buffer.byteSize() - offset);
+            try {
+                disk.readUncached(fileName, offset, scratch.clear());
+            } catch (IOException _) {
+                throw reportDamage(offset);
+            }
+            if (scratch.position() < length) {
+                throw reportDamage(offset);
+            }
+            MemorySegment.copy(MemorySegment.ofBuffer(scratch.flip()), 0, buffer, offset, length);
+            betweenReads.run();
+        }
+        return new Segment(id, fileName, disk, clock, buffer, bindsRecords);
     }
 
     /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */
@@ -229,7 +291,7 @@ public final class Segment {
     public CorruptionException reportDamage(int offset) {
         markDamaged();
         return new CorruptionException(
-                "document record is damaged: file=%s, offset=%d".formatted(disk.describeFile(fileName), offset));
+                "document record is damaged: file=%s, offset=%d".formatted(describeFile(), offset));
     }
 
     void closeFile() {
@@ -241,6 +303,13 @@ public final class Segment {
         } catch (IOException exception) {
             throw createFailure("close", exception);
         }
+    }
+
+    private boolean isResident(SegmentMapping current, long fromOffset, long toOffset) {
+        if (!wasResidencyQueried) {
+            wasResidencyQueried = true;
+        }
+        return current.isResident(fromOffset, toOffset);
     }
 
     private boolean tryLoadRange(long fromOffset, long toOffset, ByteBuffer scratch) {
@@ -266,7 +335,6 @@ public final class Segment {
     }
 
     private StorageException createFailure(String operation, IOException cause) {
-        return new StorageException(
-                "cannot %s segment: file=%s".formatted(operation, disk.describeFile(fileName)), cause);
+        return new StorageException("cannot %s segment: file=%s".formatted(operation, describeFile()), cause);
     }
 }

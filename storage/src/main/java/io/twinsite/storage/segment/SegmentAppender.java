@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Appends one shard's records to segment buffers, which its flushes write to the files. */
 public final class SegmentAppender implements AutoCloseable {
@@ -15,10 +16,12 @@ public final class SegmentAppender implements AutoCloseable {
     private final SegmentTable segments;
     private final int segmentBytes;
 
-    /** The last one accepts records; the others are full, and the next flush seals them. */
+    /** The next flush seals all except {@link #openSegment}. */
     private final List<BufferedSegment> bufferedSegments = new ArrayList<>();
 
     private final ArrayDeque<MemorySegment> spareBuffers = new ArrayDeque<>();
+
+    private @Nullable Segment openSegment;
 
     private record BufferedSegment(Segment segment, MemorySegment buffer) {}
 
@@ -29,24 +32,28 @@ public final class SegmentAppender implements AutoCloseable {
 
     /** Returns the record's location. Performs no I/O. */
     public long appendRecord(MemorySegment head, byte[] body) {
-        if (bufferedSegments.isEmpty()
-                || bufferedSegments.getLast().segment().getAppendOffset() + head.byteSize() + body.length
-                        > segmentBytes) {
+        Segment segment = openSegment;
+        if (segment == null || segment.getAppendOffset() + head.byteSize() + body.length > segmentBytes) {
             MemorySegment buffer = spareBuffers.isEmpty()
                     ? NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES)
                     : spareBuffers.pop();
-            bufferedSegments.add(new BufferedSegment(segments.recycleSegment(buffer), buffer));
+            segment = segments.recycleSegment(buffer);
+            openSegment = segment;
+            bufferedSegments.add(new BufferedSegment(segment, buffer));
         }
-        return bufferedSegments.getLast().segment().appendRecord(head, body);
+        return RecordCodec.bindRecord(segment, segment.appendRecord(head, body));
     }
 
     /** Adds the file writes to {@code flush}. They are synced before the index entries that refer to them commit. */
     public void freezeChanges(List<FrozenChanges> flush, BooleanSupplier isUrgent) {
+        if (openSegment != null && openSegment.isSealRequested()) {
+            openSegment = null;
+        }
         for (BufferedSegment buffered : bufferedSegments) {
             Segment segment = buffered.segment();
             int endOffset = segment.getAppendOffset();
             flush.add(new FrozenChanges(_ -> segment.writeThrough(endOffset, isUrgent), () -> {}));
-            if (!buffered.equals(bufferedSegments.getLast())) {
+            if (!segment.equals(openSegment)) {
                 flush.add(new FrozenChanges(_ -> segment.seal(), () -> releaseBuffer(buffered)));
             }
         }

@@ -2,23 +2,29 @@ package io.twinsite.storage.segment;
 
 import io.twinsite.files.Directories;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DirectIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 
 /** Keeps segment files in a directory of the file system. */
 public final class SegmentDirectory implements SegmentDisk {
     private final Path directory;
+    private final Set<OpenOption> uncachedReadOptions;
 
     /** Creates {@code directory} if it is absent. */
     public SegmentDirectory(Path directory) {
         this.directory = directory.toAbsolutePath();
         try {
             Directories.createDirectories(this.directory);
+            uncachedReadOptions = DirectIo.addOptionIfSupported(this.directory, StandardOpenOption.READ);
         } catch (IOException exception) {
             throw new StorageException("cannot open segments: directory=" + directory, exception);
         }
@@ -40,6 +46,18 @@ public final class SegmentDirectory implements SegmentDisk {
     @Override
     public SegmentMapping mapFile(String name) throws IOException {
         return FileMapping.mapFile(directory.resolve(name));
+    }
+
+    @Override
+    public void readUncached(String name, long position, ByteBuffer target) throws IOException {
+        try (var channel = FileChannel.open(directory.resolve(name), uncachedReadOptions)) {
+            channel.read(target, position);
+        }
+    }
+
+    @Override
+    public void renameFile(String oldName, String newName) throws IOException {
+        Files.move(directory.resolve(oldName), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override

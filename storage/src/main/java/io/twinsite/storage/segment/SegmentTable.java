@@ -1,14 +1,13 @@
 package io.twinsite.storage.segment;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -17,26 +16,38 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The segments of an engine by ID. The ID of a retired segment is reused, with its file or after its deletion. Thread-safe. */
+/** The segments of an engine by ID. Thread-safe. */
 public final class SegmentTable implements AutoCloseable {
     private static final String FILE_SUFFIX = ".segment";
     private static final int ID_DIGIT_COUNT = 6;
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentTable.class);
+
+    /** EIO, EUCLEAN and EBADMSG, of which the JDK exposes only the messages. Other errors say nothing about the file. */
+    private static final List<String> DAMAGE_MESSAGES =
+            List.of("Input/output error", "Structure needs cleaning", "Bad message");
 
     private final SegmentDisk disk;
     private final EngineClock clock;
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
-    private final BitSet usedIds = new BitSet();
+    private final SegmentIds ids = new SegmentIds();
+    private final ClusterVersion clusterVersion;
     private final SpareFiles spareFiles;
-    private final int recoveredIdLimit;
+    /** The ascending IDs of the segments that predate the restart. */
+    private final int[] recoveredIds;
+    /** The inverse of {@link #recoveredIds}. */
+    private final int[] recoveredIndexById = new int[Location.MAX_SEGMENT_COUNT];
 
     public SegmentTable(Path directory) {
-        this(new SegmentDirectory(directory), EngineClock.SYSTEM);
+        this(new SegmentDirectory(directory), EngineClock.SYSTEM, ClusterVersion.createLatest());
     }
 
     /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
-    public SegmentTable(SegmentDisk disk, EngineClock clock) {
+    public SegmentTable(SegmentDisk disk, EngineClock clock, ClusterVersion clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.disk = disk;
         this.clock = clock;
         this.spareFiles = new SpareFiles(disk, clock);
@@ -49,7 +60,10 @@ public final class SegmentTable implements AutoCloseable {
         } catch (IOException exception) {
             throw new StorageException("cannot open segments: directory=" + disk.describeFile(""), exception);
         }
-        recoveredIdLimit = usedIds.length();
+        recoveredIds = segmentsByAge.stream().mapToInt(Segment::getId).toArray();
+        for (int index = 0; index < recoveredIds.length; index++) {
+            recoveredIndexById[recoveredIds[index]] = index;
+        }
     }
 
     public EngineClock getClock() {
@@ -72,52 +86,40 @@ public final class SegmentTable implements AutoCloseable {
 
     /** Adds an empty segment that uses {@code buffer} until it is sealed. Performs no I/O. */
     public synchronized Segment createSegment(MemorySegment buffer) {
-        return addSegment(usedIds.nextClearBit(1), buffer);
+        return addSegment(allocateId(), buffer, clusterVersion.isActive(ClusterVersion.V2));
     }
 
     /** Like {@link #createSegment}, for a segment that will become full. It overwrites a spare file if there is one. */
     public synchronized Segment recycleSegment(MemorySegment buffer) {
         SpareFile spare = spareFiles.takeLargestFile();
-        return spare == null ? createSegment(buffer) : addSegment(spare.segmentId(), buffer);
+        return spare == null ? createSegment(buffer) : addSegment(spare.segmentId(), buffer, /* bindsRecords= */ true);
     }
 
     /** Removes a segment that no index, durable or not, refers to. Its file becomes a spare. */
     public void retireSegment(Segment segment, long nowNanos) {
         segment.closeFile();
-        synchronized (this) {
-            removeSegment(segment);
-            if (segment.isMissing()) {
-                usedIds.clear(segment.getId());
-                return;
-            }
+        removeSegment(segment);
+        // A missing segment keeps its ID, because a file that cannot be opened or deleted may have its name.
+        if (!segment.isMissing()) {
+            // The old records of a recycled file are harmless only if they are bound to another ID.
+            int id = segment.bindsRecords() && !segment.isDamaged() ? changeFileId(segment.getId()) : segment.getId();
+            spareFiles.addFile(
+                    new SpareFile(id, getFileName(id), segment.getFileBytes(), nowNanos, id != segment.getId()));
         }
-        spareFiles.addFile(
-                new SpareFile(segment.getId(), getFileName(segment.getId()), segment.getFileBytes(), nowNanos));
     }
 
     /** Removes an unsealed segment that no index has referred to, and deletes what was written of it. */
     public void discardSegment(Segment segment) {
-        String name = getFileName(segment.getId());
-        try {
-            disk.deleteFile(name);
-        } catch (NoSuchFileException _) {
-            // The first write creates the file.
-        } catch (IOException exception) {
-            throw new StorageException("cannot delete segment: file=" + disk.describeFile(name), exception);
-        }
-        synchronized (this) {
-            removeSegment(segment);
-            usedIds.clear(segment.getId());
-        }
+        spareFiles.deleteFile(getFileName(segment.getId()), /* isPaced= */ false);
+        removeSegment(segment);
+        releaseId(segment.getId());
     }
 
     /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
     public boolean deleteSurplusFile(long cutoffNanos, boolean isUrgent) {
         SpareFile deleted = spareFiles.deleteSurplusFile(cutoffNanos, isUrgent);
         if (deleted != null) {
-            synchronized (this) {
-                usedIds.clear(deleted.segmentId());
-            }
+            releaseId(deleted.segmentId());
         }
         return deleted != null;
     }
@@ -138,8 +140,8 @@ public final class SegmentTable implements AutoCloseable {
     /** Retains the locations that {@code locationSource} reports. A missing or short file becomes a damaged segment. */
     public void recoverLiveRecords(Consumer<LongConsumer> locationSource) {
         // Summing locally keeps the recovery threads from contending for the segments' counters.
-        long[] liveBytes = new long[recoveredIdLimit];
-        int[] lastOffsets = new int[recoveredIdLimit];
+        long[] liveBytes = new long[recoveredIds.length];
+        int[] lastOffsets = new int[recoveredIds.length];
         locationSource.accept(location -> {
             Segment segment = segmentsById.get(Location.getSegmentId(location));
             if (segment == null || segment.getFileBytes() == 0) {
@@ -151,14 +153,14 @@ public final class SegmentTable implements AutoCloseable {
             if (offset >= segment.getFileBytes()) {
                 segment.markDamaged();
             }
-            liveBytes[segment.getId()] += Location.getRoundedBytes(location);
-            lastOffsets[segment.getId()] = Math.max(lastOffsets[segment.getId()], offset);
+            int index = recoveredIndexById[segment.getId()];
+            liveBytes[index] += Location.getRoundedBytes(location);
+            lastOffsets[index] = Math.max(lastOffsets[index], offset);
         });
-        for (Segment segment : listSegments()) {
-            if (!segment.isMissing()) {
-                segment.addLiveBytes(liveBytes[segment.getId()]);
-                segment.raiseLastRecordOffset(lastOffsets[segment.getId()]);
-            }
+        for (int index = 0; index < recoveredIds.length; index++) {
+            Segment segment = segmentsById.get(recoveredIds[index]);
+            segment.addLiveBytes(liveBytes[index]);
+            segment.raiseLastRecordOffset(lastOffsets[index]);
         }
     }
 
@@ -168,38 +170,79 @@ public final class SegmentTable implements AutoCloseable {
     }
 
     private void recoverFile(String name) throws IOException {
-        boolean isEmpty;
-        try (var file = disk.openSegmentFile(name)) {
-            isEmpty = file.getSizeBytes() == 0;
+        int id = Integer.parseInt(name.replace(FILE_SUFFIX, ""));
+        if (id >= Location.MAX_SEGMENT_COUNT) {
+            return;
         }
-        if (isEmpty) {
-            disk.deleteFile(name);
-        } else {
-            addSegment(Integer.parseInt(name.replace(FILE_SUFFIX, "")), MemorySegment.NULL)
-                    .seal();
+        Segment segment = recoverSegment(id);
+        try {
+            boolean isEmpty;
+            try (var file = disk.openSegmentFile(name)) {
+                isEmpty = file.getSizeBytes() == 0;
+            }
+            if (isEmpty) {
+                discardSegment(segment);
+            } else {
+                segment.mapFile();
+            }
+        } catch (IOException exception) {
+            if (DAMAGE_MESSAGES.stream().noneMatch(String.valueOf(exception.getMessage())::contains)) {
+                throw exception;
+            }
+            LOGGER.warn(
+                    "cannot open a segment, so its records count as damaged: file={}",
+                    segment.describeFile(),
+                    exception);
+            segment.markMissing();
         }
     }
 
     private synchronized Segment getOrAddMissingSegment(int id) {
         Segment segment = segmentsById.get(id);
         if (segment == null) {
-            segment = addSegment(id, MemorySegment.NULL);
+            segment = recoverSegment(id);
             segment.markMissing();
         }
         return segment;
     }
 
-    private Segment addSegment(int id, MemorySegment buffer) {
-        var segment = new Segment(id, getFileName(id), disk, clock, buffer);
+    private Segment recoverSegment(int id) {
+        ids.recoverId(id);
+        return addSegment(id, MemorySegment.NULL, /* bindsRecords= */ false);
+    }
+
+    private Segment addSegment(int id, MemorySegment buffer, boolean bindsRecords) {
+        var segment = new Segment(id, getFileName(id), disk, clock, buffer, bindsRecords);
         segmentsById.set(id, segment);
         segmentsByAge.add(segment);
-        usedIds.set(id);
         return segment;
     }
 
-    private void removeSegment(Segment segment) {
+    private synchronized void removeSegment(Segment segment) {
         segmentsById.set(segment.getId(), null);
         segmentsByAge.remove(segment);
+    }
+
+    /** Renames a retired segment's file for a new ID and returns that, or {@code oldId} if the file is unchanged. */
+    private int changeFileId(int oldId) {
+        int newId = allocateId();
+        try {
+            disk.renameFile(getFileName(oldId), getFileName(newId));
+        } catch (IOException _) {
+            // The file is lost or the disk is full. The deletion that follows reports any other failure.
+            releaseId(newId);
+            return oldId;
+        }
+        releaseId(oldId);
+        return newId;
+    }
+
+    private synchronized int allocateId() {
+        return ids.allocateId();
+    }
+
+    private synchronized void releaseId(int id) {
+        ids.releaseId(id);
     }
 
     private static String getFileName(int id) {

@@ -3,6 +3,7 @@ package io.twinsite.storage.segment;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The files of retired segments, which new segments overwrite. Deleting a file can block the whole disk for 10 ms while
  * its blocks are discarded, which delays the write-ahead log (journal/hot-path.md). Thread-safe.
  *
- * <p>A spare file keeps its name, so a restart finds it as a segment without live records.
+ * <p>A spare file has the name of its next segment, so a restart finds it as a segment without live records.
  */
 final class SpareFiles {
     /** One round of compaction retires up to this many segments. */
@@ -26,7 +27,8 @@ final class SpareFiles {
     private static final int PAUSE_PER_STEP_TIME = 4;
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
 
-    record SpareFile(int segmentId, String name, long sizeBytes, long retiredNanos) {}
+    /** A file that is not {@code isReusable} only waits for its deletion. */
+    record SpareFile(int segmentId, String name, long sizeBytes, long retiredNanos, boolean isReusable) {}
 
     private final SegmentDisk disk;
     private final EngineClock clock;
@@ -48,34 +50,47 @@ final class SpareFiles {
 
     synchronized @Nullable SpareFile takeLargestFile() {
         SpareFile largest = files.stream()
+                .filter(SpareFile::isReusable)
                 .max(Comparator.comparingLong(SpareFile::sizeBytes))
                 .orElse(null);
         files.remove(largest);
         return largest;
     }
 
-    /** Deletes the oldest file if there are too many or it was retired by {@code cutoffNanos}, and returns it. */
+    /** Deletes and returns the oldest file that is not reusable, exceeds the limit or was retired by {@code cutoffNanos}. */
     @Nullable
     SpareFile deleteSurplusFile(long cutoffNanos, boolean isUrgent) {
         SpareFile file;
         boolean isPaced;
         synchronized (this) {
-            if (files.isEmpty()
-                    || (files.size() <= MAX_RETAINED_COUNT && files.getFirst().retiredNanos() > cutoffNanos)) {
+            file = files.stream()
+                    .filter(spare -> !spare.isReusable()
+                            || files.size() > MAX_RETAINED_COUNT
+                            || spare.retiredNanos() <= cutoffNanos)
+                    .findFirst()
+                    .orElse(null);
+            if (file == null) {
                 return null;
             }
             isPaced = !isUrgent && files.size() <= MAX_PACED_COUNT;
-            file = files.removeFirst();
+            files.remove(file);
         }
+        deleteFile(file.name(), isPaced);
+        return file;
+    }
+
+    /** Deletes the file {@code name}, if it exists. */
+    void deleteFile(String name, boolean isPaced) {
         try {
             if (isPaced) {
-                truncateInSteps(file.name());
+                truncateInSteps(name);
             }
-            disk.deleteFile(file.name());
+            disk.deleteFile(name);
+        } catch (NoSuchFileException _) {
+            // The file was lost, or never written.
         } catch (IOException exception) {
-            throw new StorageException("cannot delete segment: file=" + disk.describeFile(file.name()), exception);
+            throw new StorageException("cannot delete segment: file=" + disk.describeFile(name), exception);
         }
-        return file;
     }
 
     private void truncateInSteps(String name) throws IOException {

@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionModel;
 import io.twinsite.storage.PartitionStorage;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PowerLossTest {
     private static final int PARTITION_COUNT = 3;
     private static final int BOOT_COUNT = 8;
+    /** From this seed on, the first half of the boots write the formats of V1. */
+    private static final int FIRST_UPGRADE_SEED = 60;
+
     private static final int SEGMENT_BYTES = 2 << 10;
 
     private final List<PartitionModel> models = new ArrayList<>();
@@ -33,7 +37,7 @@ class PowerLossTest {
     private EventLoop loop;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, 60);
+        return LongStream.range(0, 80);
     }
 
     @ParameterizedTest
@@ -47,7 +51,10 @@ class PowerLossTest {
         for (int boot = 0; boot < BOOT_COUNT; boot++) {
             var options = EngineOptions.createDefault(PARTITION_COUNT, loop.pickElement(List.of(1, 2, 3)))
                     .withFlushPolicy(8 << 10, Duration.ofMillis(loop.pickElement(List.of(2, 50, 500))));
-            try (var engine = new LogStructuredEngine(new MemoryEnvironment(loop, disks), options, SEGMENT_BYTES)) {
+            var version = new ClusterVersion(
+                    seed >= FIRST_UPGRADE_SEED && boot < BOOT_COUNT / 2 ? ClusterVersion.V1 : ClusterVersion.V2);
+            try (var engine =
+                    new LogStructuredEngine(new MemoryEnvironment(loop, disks), options, SEGMENT_BYTES, version)) {
                 List<PartitionStorage> partitions = IntStream.range(0, PARTITION_COUNT)
                         .mapToObj(partition -> engine.getShard(partition % options.shardCount())
                                 .getPartition(partition))

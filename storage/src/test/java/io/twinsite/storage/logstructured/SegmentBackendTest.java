@@ -33,7 +33,7 @@ class SegmentBackendTest {
             var prefetcher = new Prefetcher(segments, Runnable::run);
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
-            var scrubber = new SegmentScrubber(segments, List.of(index), compactor, Duration.ZERO);
+            var scrubber = new SegmentScrubber(segments, List.of(index), compactor, epochs, Duration.ZERO);
             var collector =
                     new GarbageCollector(segments, compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
             var shared = new SharedComponents(

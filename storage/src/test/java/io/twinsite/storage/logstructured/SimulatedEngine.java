@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentTable;
@@ -21,8 +22,12 @@ final class SimulatedEngine implements AutoCloseable {
     private final LogStructuredEngine engine;
 
     SimulatedEngine(EngineDisks disks) {
+        this(disks, SEGMENT_BYTES, ClusterVersion.createLatest());
+    }
+
+    SimulatedEngine(EngineDisks disks, int segmentBytes, ClusterVersion clusterVersion) {
         environment = new MemoryEnvironment(loop, disks);
-        engine = new LogStructuredEngine(environment, OPTIONS, SEGMENT_BYTES);
+        engine = new LogStructuredEngine(environment, OPTIONS, segmentBytes, clusterVersion);
         tickShards();
     }
 

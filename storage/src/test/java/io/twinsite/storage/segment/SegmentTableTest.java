@@ -42,9 +42,9 @@ class SegmentTableTest {
 
         Segment recycled = writeSealedSegment("new");
 
-        assertThat(recycled.getId()).isEqualTo(large.getId());
+        assertThat(directory.toFile().list()).containsExactlyInAnyOrder("000003.segment", "000004.segment");
         assertThat(recycled.getData().toArray(JAVA_BYTE)).asString(US_ASCII).isEqualTo("new");
-        assertThat(Files.readString(directory.resolve("000002.segment"))).isEqualTo("new");
+        assertThat(Files.readString(directory.resolve("000004.segment"))).isEqualTo("new");
         assertThat(segments.getDiskBytes()).isEqualTo("small".length() + "new".length());
     }
 
@@ -66,13 +66,26 @@ class SegmentTableTest {
     }
 
     @Test
-    void givesIdOfSpareFileToNoOtherSegment() {
-        Segment retired = writeSealedSegment("old");
-        segments.retireSegment(retired, RETIRED_NANOS);
+    void givesEachSegmentAndSpareFileNewId() {
+        segments.retireSegment(writeSealedSegment("old"), RETIRED_NANOS);
 
-        assertThat(segments.createSegment(MemorySegment.NULL).getId()).isNotEqualTo(retired.getId());
+        assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(3);
         assertThat(segments.deleteSurplusFile(RETIRED_NANOS, false)).isTrue();
-        assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(retired.getId());
+        assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(4);
+    }
+
+    @Test
+    void wrapsIdsAroundAndRecoversThem() throws IOException {
+        Segment first = writeSealedSegment("first");
+        closeTable();
+        Files.writeString(directory.resolve((Location.MAX_SEGMENT_COUNT - 1) + ".segment"), "last");
+        openTable();
+        long lastLocation = Location.encodeLocation(Location.MAX_SEGMENT_COUNT - 1, 0, 4);
+
+        segments.recoverLiveRecords(consumer -> consumer.accept(lastLocation));
+
+        assertThat(segments.listSegments()).extracting(Segment::getLiveBytes).containsExactly(0L, 16L);
+        assertThat(writeSealedSegment("next").getId()).isEqualTo(first.getId() + 1);
     }
 
     @Test
@@ -97,6 +110,6 @@ class SegmentTableTest {
     }
 
     private static long appendRecord(Segment segment, String content) {
-        return segment.appendRecord(MemorySegment.ofArray(content.getBytes(US_ASCII)));
+        return segment.appendRecord(MemorySegment.ofArray(content.getBytes(US_ASCII)), new byte[0]);
     }
 }
