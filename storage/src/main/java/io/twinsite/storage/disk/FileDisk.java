@@ -4,7 +4,6 @@ import io.twinsite.files.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -17,19 +16,14 @@ import java.util.Set;
 public final class FileDisk implements Disk {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
-    /** Other file systems refuse O_DIRECT, ignore it, or need a larger alignment. */
-    private static final Set<String> DIRECT_IO_FILE_SYSTEMS = Set.of("ext4", "xfs");
-
     private final Path directory;
     private final Set<OpenOption> writeOptions;
 
     /** Opens the existing {@code directory}. */
     public FileDisk(Path directory) throws IOException {
-        FileStore fileStore = Files.getFileStore(directory);
         this.directory = directory;
-        this.writeOptions = DIRECT_IO_FILE_SYSTEMS.contains(fileStore.type()) && fileStore.getBlockSize() <= BLOCK_BYTES
-                ? Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, loadDirectOption())
-                : Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        this.writeOptions =
+                DirectIo.addOptionIfSupported(directory, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     @Override
@@ -63,16 +57,5 @@ public final class FileDisk implements Disk {
     @Override
     public ByteBuffer allocateWriteBuffer() {
         return ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
-    }
-
-    // The JDK exports this option, but javac reports any reference to it with a warning that cannot be suppressed.
-    private static OpenOption loadDirectOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException exception) {
-            throw new LinkageError("the Java runtime lacks the jdk.unsupported module", exception);
-        }
     }
 }
