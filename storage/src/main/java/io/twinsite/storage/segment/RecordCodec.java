@@ -215,7 +215,7 @@ public final class RecordCodec {
     /** Never returns 0, which would make a bound record valid everywhere. The function is part of the disk format. */
     private static int computeChecksumMask(Segment segment, int offset) {
         long address = (long) segment.getId() * Location.MAX_SEGMENT_BYTES + offset;
-        return (int) (address * FIBONACCI_MULTIPLIER >>> Integer.SIZE) | 1;
+        return (int) ((address * FIBONACCI_MULTIPLIER) >>> Integer.SIZE) | 1;
     }
 
     private int computeChecksum(byte[] bytes, int offset, int length) {

@@ -247,9 +247,11 @@ public final class Segment {
         }
         try {
             MemorySegment.copy(source, JAVA_BYTE, offset, target, 0, length);
-            // The JVM turns a failed page fault into an InternalError, which compiled code throws at some later time,
-            // but no later than the return from a native method. This is one of the cheapest.
-            var _ = Thread.holdsLock(this);
+            if (source.isMapped()) {
+                // The JVM turns a failed page fault into an InternalError. Compiled code throws it with a delay, at the
+                // latest on the return from a native method, and this is one of the cheapest.
+                var _ = Thread.holdsLock(this);
+            }
         } catch (InternalError _) {
             hasReadFailed = true;
             throw reportDamage(offset);
