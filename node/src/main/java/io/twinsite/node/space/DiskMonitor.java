@@ -1,5 +1,6 @@
 package io.twinsite.node.space;
 
+import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.Volume;
 import io.twinsite.storage.wal.WriteAheadLog;
@@ -57,6 +58,7 @@ public final class DiskMonitor {
         SpaceLevel newLevel = reserve.selectLevel(freeBytes, level);
         level = newLevel;
         wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
+        engine.setFreeSpace(new FreeSpace(freeBytes - targetBytes, newLevel != SpaceLevel.AVAILABLE));
         if (pollCount++ % POLLS_PER_ENGINE_MEASUREMENT == 0) {
             engineBytes = engine.getDiskBytes();
         }
