@@ -43,7 +43,8 @@ public final class NodeStorage {
             engine = new LogStructuredEngine(
                     directory.getEngineDirectory(),
                     EngineOptions.createDefault(config.partitionCount(), config.shardCount())
-                            .withCacheBytes(tuning.cacheSize().bytes()));
+                            .withCacheBytes(tuning.cacheSize().bytes()),
+                    directory.getClusterVersion());
         } catch (CorruptionException e) {
             wal.close();
             throw e;
