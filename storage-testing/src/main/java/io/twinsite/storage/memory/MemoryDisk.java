@@ -1,7 +1,5 @@
 package io.twinsite.storage.memory;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
 import io.twinsite.storage.segment.SegmentDisk;
@@ -11,8 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
