@@ -1,4 +1,5 @@
 # Prometheus alerting rules. They expect a scrape job named "twinsite"; see docs/monitoring.md.
+# An unknown figure is NaN, which would make a sum NaN; the comparison inside each sum drops it.
 groups:
   - name: twinsite
     rules:
@@ -59,7 +60,7 @@ groups:
           runbook: docs/runbook.md#replica_recovering
 
       - alert: TwinsiteLinkStalled
-        expr: sum by (site) (twinsite_replication_stalled_streams) > 0
+        expr: sum by (site) (twinsite_replication_stalled_streams > 0) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -67,7 +68,7 @@ groups:
           runbook: docs/runbook.md#link_stalled
 
       - alert: TwinsiteReplicationPaused
-        expr: sum by (site) (twinsite_replication_paused_streams) > 0
+        expr: sum by (site) (twinsite_replication_paused_streams > 0) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -89,6 +90,13 @@ groups:
         annotations:
           summary: "Replication from {{ $labels.site }} is {{ $value | humanizeDuration }} behind."
           runbook: docs/runbook.md#replication_lagging
+
+      - alert: TwinsiteSitesMerging
+        expr: sum by (site) (twinsite_replication_merging_partitions > 0) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions at {{ $labels.site }} are merging their full state with the other site."
+          runbook: docs/runbook.md#sites_merging
 
       - alert: TwinsiteClockSkew
         expr: abs(twinsite_node_clock_skew_seconds) > 5 or abs(twinsite_site_clock_skew_seconds) > 5

@@ -298,7 +298,7 @@ paths:
     get:
       operationId: listSites
       summary: List the client addresses of every node
-      x-permission: read
+      x-permission: monitor
       responses:
         "200":
           description: Both sites.
@@ -551,14 +551,14 @@ paths:
     get:
       operationId: getOpenApiDocument
       summary: Read this document
-      x-permission: read
+      x-permission: monitor
       responses:
         "200": { description: This document., content: { application/json: {} } }
   /:
     get:
       operationId: getConsole
       summary: Open the web console
-      x-permission: read
+      x-permission: monitor
       responses:
         "200": { description: The page., content: { text/html: {} } }
   /console/{name}:
@@ -669,7 +669,7 @@ components:
           type: [integer, "null"]
           format: int64
           description: The site's time minus the time that dates writes. Null if no majority of the clocks is known to agree.
-        purges_stopped: { type: boolean }
+        purges_stopped: { type: [boolean, "null"] }
         future_version_count: { type: [integer, "null"], format: int64, description: Null if unknown. }
     ClusterStatus:
       type: object
@@ -842,6 +842,7 @@ components:
             - overloaded
             - unavailable
             - disk_full
+            - data_lost
             - ambiguous
             - internal_error
         detail: { type: string }
@@ -925,7 +926,7 @@ components:
         name: { type: string }
         reachable: { type: boolean }
         partition_count: { type: integer }
-        serving_partition_count: { type: integer }
+        serving_partition_count: { type: [integer, "null"] }
         waiting_partition_count: { type: [integer, "null"], description: Partitions that started empty and wait for the other site. }
         document_count: { type: [integer, "null"], format: int64 }
         lock_count: { type: [integer, "null"], format: int64 }
@@ -948,7 +949,7 @@ components:
       type: object
       properties:
         state: { enum: [draining, comparing, identical, different, incomplete] }
-        backlog_count: { type: integer, format: int64 }
+        backlog_count: { type: [integer, "null"], format: int64, description: Null if a leader did not answer. }
         verified_partition_count: { type: integer }
         partition_count: { type: integer }
         scanned_fraction: { type: number, minimum: 0, maximum: 1, description: The estimated share of all keys compared so far. }

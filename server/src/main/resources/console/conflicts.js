@@ -43,6 +43,7 @@ function createConflictRow(conflict) {
 /** @param {URLSearchParams} query */
 async function appendPage(query) {
   moreButton.hidden = true;
+  getElement("conflict-empty").hidden = true;
   try {
     /** @type {ConflictPage} */
     const page = await fetchJson(`/v1/conflicts?${query}`);
@@ -51,7 +52,8 @@ async function appendPage(query) {
       renderMessages("conflict-notes", page.notes);
       query.set("cursor", page.next_cursor ?? "");
       moreButton.hidden = page.next_cursor === null;
-      getElement("conflict-empty").hidden = rows.childElementCount > 0 || page.next_cursor !== null;
+      const isComplete = page.next_cursor === null && page.notes.length === 0;
+      getElement("conflict-empty").hidden = rows.childElementCount > 0 || !isComplete;
     }
   } catch (error) {
     renderMessages("conflict-notes", [String(error)]);

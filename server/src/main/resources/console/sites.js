@@ -67,9 +67,15 @@ function createSiteCard(site) {
   return createElement("section", "card", header, statistics, createElement("div", "scroll-area", table));
 }
 
-/** @param {number | null} seconds */
-function formatEstimate(seconds) {
-  return seconds === null ? "–" : formatDuration(seconds * 1000);
+/**
+ * @param {ReplicationSummary} stream
+ * @param {number | null} seconds
+ */
+function formatEstimate(stream, seconds) {
+  if (seconds === null) {
+    return stream.complete ? "–" : "unknown";
+  }
+  return formatDuration(seconds * 1000);
 }
 
 /**
@@ -87,8 +93,8 @@ function createStreamSummary(source, target) {
   const statistics = createStatistics({
     Lag: formatFigure(source, stream.lag_millis, formatDuration),
     Backlog: formatFigure(source, stream.backlog_count),
-    "Drains in": stream.drain_seconds === 0 ? "caught up" : formatEstimate(stream.drain_seconds),
-    "Disk budget in": formatEstimate(stream.disk_budget_seconds),
+    "Drains in": stream.drain_seconds === 0 ? "caught up" : formatEstimate(stream, stream.drain_seconds),
+    "Disk budget in": formatEstimate(stream, stream.disk_budget_seconds),
   });
   return source.reachable ? [header, statistics] : [header];
 }

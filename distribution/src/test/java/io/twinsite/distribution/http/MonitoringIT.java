@@ -100,7 +100,8 @@ class MonitoringIT {
         var user = CLUSTER.getLocalCluster().getCredentials().getUser(Role.MONITOR);
         String url = cluster.sites().getFirst().nodes().getFirst().httpUrl().toString();
 
-        assertThat(List.of("/metrics", "/v1/status", "/v1/documents/a", "/v1/conflicts", "/v1/changes"))
+        assertThat(List.of(
+                        "/metrics", "/v1/status", "/", "/v1/sites", "/v1/documents/a", "/v1/conflicts", "/v1/changes"))
                 .map(path -> Commands.runCommand(Commands.createCommand(
                                 "curl",
                                 "-so/dev/null",
@@ -109,6 +110,6 @@ class MonitoringIT {
                                 user.username() + ":" + user.password(),
                                 url + path))
                         .stdout())
-                .containsExactly("200", "200", "403", "403", "403");
+                .containsExactly("200", "200", "200", "200", "403", "403", "403");
     }
 }

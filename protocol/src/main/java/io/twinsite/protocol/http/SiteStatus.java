@@ -29,6 +29,6 @@ public record SiteStatus(
         implements PartialReport {
     @Override
     public boolean isLowerBound(String propertyName) {
-        return !propertyName.equals("serving_partition_count") && !replication.complete();
+        return propertyName.equals("serving_partition_count") ? !reachable : !replication.complete();
     }
 }

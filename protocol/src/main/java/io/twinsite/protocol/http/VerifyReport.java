@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The progress or the result of a verification.
  *
- * @param backlogCount the mutations that replication has yet to resolve, while {@code DRAINING}
+ * @param backlogCount the mutations that replication has yet to resolve, while {@code DRAINING}; null if a leader
+ *     did not answer
  * @param scannedFraction the share of all keys compared so far, from 0 to 1, estimated from the scan positions
  * @param documentCount the keys compared so far, tombstones included
  * @param replicaCount the replicas compared so far
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record VerifyReport(
         State state,
-        long backlogCount,
+        @Nullable Long backlogCount,
         int verifiedPartitionCount,
         int partitionCount,
         double scannedFraction,

@@ -16,7 +16,7 @@ import java.util.List;
 /** The endpoint from which a client that knows one node learns the addresses of all. */
 record SiteListRoutes(NodeServices services) {
     List<Route> getRoutes() {
-        return List.of(new Route(HttpMethod.GET, ApiPaths.SITES, Permission.READ, _ -> listSites()));
+        return List.of(new Route(HttpMethod.GET, ApiPaths.SITES, Permission.MONITOR, _ -> listSites()));
     }
 
     private ApiResponse listSites() {

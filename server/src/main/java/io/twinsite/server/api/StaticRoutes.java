@@ -32,13 +32,13 @@ final class StaticRoutes {
 
     static List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, "/", Permission.READ, _ -> getAsset("index.html")),
+                new Route(HttpMethod.GET, "/", Permission.MONITOR, _ -> getAsset("index.html")),
                 new Route(
                         HttpMethod.GET,
                         "/console/{name}",
                         null,
                         request -> getAsset(request.parameters().getValue("name", Function.identity()))),
-                new Route(HttpMethod.GET, ApiPaths.OPENAPI, Permission.READ, _ -> getOpenApiDocument()));
+                new Route(HttpMethod.GET, ApiPaths.OPENAPI, Permission.MONITOR, _ -> getOpenApiDocument()));
     }
 
     private static ApiResponse getAsset(String name) {

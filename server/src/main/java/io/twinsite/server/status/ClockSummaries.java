@@ -30,7 +30,7 @@ final class ClockSummaries {
                         .filter(Objects::nonNull)
                         .max(Comparator.comparingLong(Math::abs))
                         .orElse(null),
-                !clocks.stream().allMatch(ClockStatus::purging),
+                clocks.isEmpty() ? null : !clocks.stream().allMatch(ClockStatus::purging),
                 futureVersionCount);
     }
 

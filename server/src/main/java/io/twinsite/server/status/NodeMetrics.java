@@ -89,7 +89,7 @@ final class NodeMetrics {
         metrics.addGauge(
                 "purges_stopped",
                 "Whether the state of the clocks stops purges by age.",
-                clocks.purgesStopped() ? 1 : 0);
+                Boolean.TRUE.equals(clocks.purgesStopped()) ? 1 : 0);
         metrics.addLeaderGauge(
                 "future_versions",
                 "Documents and tombstones with future versions in the partitions that the node leads.",

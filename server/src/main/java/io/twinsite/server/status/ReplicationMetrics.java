@@ -6,6 +6,7 @@ import io.twinsite.replicator.api.ReplicatorStatus.LinkStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
+import io.twinsite.store.api.RecoveryState;
 import java.util.List;
 
 /** The metrics of one node's cross-site streams and links. */
@@ -46,12 +47,18 @@ final class ReplicationMetrics {
                 "replication_throttled",
                 "Whether the bandwidth limit delays frames.",
                 report.streamSenders().anyMatch(Outbound::throttled) ? 1 : 0);
-        metrics.addGauge(
+        metrics.addLeaderGauge(
                 "replication_paused_streams", "Streams that an operator paused.", countStreams(StreamState.PAUSED));
-        metrics.addGauge(
+        metrics.addLeaderGauge(
                 "replication_stalled_streams",
                 "Streams whose remote leader does not answer.",
                 countStreams(StreamState.LINK_STALLED) + countStreams(StreamState.NO_REMOTE_LEADER));
+        metrics.addLeaderGauge(
+                "replication_merging_partitions",
+                "Led partitions that are merging their full state with the other site.",
+                report.streamLedPartitions()
+                        .filter(partition -> partition.status().recoveryState() != RecoveryState.NONE)
+                        .count());
         metrics.addCounter(
                 "replication_sent_mutations",
                 "Mutations sent, repeats included.",

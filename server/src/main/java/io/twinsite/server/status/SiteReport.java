@@ -79,7 +79,7 @@ public final class SiteReport {
     }
 
     /** Returns whether the leader of every partition answered. */
-    boolean isComplete() {
+    public boolean isComplete() {
         return leaders.size() == partitionCount;
     }
 

@@ -68,8 +68,9 @@ final class Verification {
                 listener.accept(progress.createFinalReport());
                 return;
             }
-            long backlogCount =
-                    sites.stream().mapToLong(Verification::countPendingWrites).sum();
+            Long backlogCount = sites.stream().allMatch(SiteReport::isComplete)
+                    ? sites.stream().mapToLong(Verification::countPendingWrites).sum()
+                    : null;
             if (deadline.hasExpired()) {
                 obstacles.forEach(progress::recordFailure);
                 listener.accept(progress.createReport(VerifyReport.State.INCOMPLETE, backlogCount));
@@ -132,7 +133,7 @@ final class Verification {
                     .map(verifier -> CompletableFuture.runAsync(() -> comparePartition(verifier), executor))
                     .toArray(CompletableFuture<?>[]::new));
             while (!Blocking.awaitCompletion(completion, REPORT_INTERVAL)) {
-                listener.accept(progress.createReport(VerifyReport.State.COMPARING, 0));
+                listener.accept(progress.createReport(VerifyReport.State.COMPARING, 0L));
             }
             Blocking.awaitResult(completion);
         } finally {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Accumulates one verification's findings, and paces its scans. Thread-safe. */
 final class VerifyProgress {
@@ -68,14 +69,14 @@ final class VerifyProgress {
 
     synchronized VerifyReport createFinalReport() {
         if (differenceCount > 0) {
-            return createReport(VerifyReport.State.DIFFERENT, 0);
+            return createReport(VerifyReport.State.DIFFERENT, 0L);
         }
         return createReport(
                 verifiedPartitionCount == partitionCount ? VerifyReport.State.IDENTICAL : VerifyReport.State.INCOMPLETE,
-                0);
+                0L);
     }
 
-    synchronized VerifyReport createReport(VerifyReport.State state, long backlogCount) {
+    synchronized VerifyReport createReport(VerifyReport.State state, @Nullable Long backlogCount) {
         return new VerifyReport(
                 state,
                 backlogCount,

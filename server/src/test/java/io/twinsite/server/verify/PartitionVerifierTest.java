@@ -111,7 +111,7 @@ class PartitionVerifierTest {
         var replica = new ReplicaAccess() {
             @Override
             public RangeDigest digestRange(NodeId node, RangeQuery query) {
-                reports.add(progress.createReport(VerifyReport.State.COMPARING, 0));
+                reports.add(progress.createReport(VerifyReport.State.COMPARING, 0L));
                 return new RangeDigest(query.start() + ScanOrder.END / 4, 10, new long[BUCKET_COUNT], List.of());
             }
 

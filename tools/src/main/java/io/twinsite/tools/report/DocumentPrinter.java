@@ -21,7 +21,11 @@ public final class DocumentPrinter {
         printLine("%s (partition %d): %s".formatted(explanation.key(), explanation.partition(), explanation.summary()));
         explanation.sites().forEach(DocumentPrinter::printSite);
         printLine("");
-        printLine(explanation.conflicts().isEmpty() ? "Conflict records: none" : "Conflict records, newest first:");
+        String emptyText = explanation.notes().isEmpty() ? "none" : "unknown";
+        printLine(
+                explanation.conflicts().isEmpty()
+                        ? "Conflict records: " + emptyText
+                        : "Conflict records, newest first:");
         explanation.conflicts().forEach(ConflictPrinter::printConflict);
         explanation.notes().forEach(note -> printLine("Incomplete: " + note));
     }

@@ -57,7 +57,7 @@ public final class Placements {
                         node.state().name().toLowerCase(Locale.ROOT),
                         node.reachable() ? "yes" : "no",
                         node.replicaCount(),
-                        node.leaderCount()));
+                        node.reachable() ? node.leaderCount() : "unknown"));
         table.print();
     }
 }

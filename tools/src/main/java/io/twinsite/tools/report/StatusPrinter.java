@@ -1,6 +1,5 @@
 package io.twinsite.tools.report;
 
-import static io.twinsite.tools.terminal.Quantities.formatBitRate;
 import static io.twinsite.tools.terminal.Quantities.formatBytes;
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 import static io.twinsite.tools.terminal.Quantities.formatDuration;
@@ -85,7 +84,7 @@ public final class StatusPrinter {
                             site,
                             stream.backlogCount(),
                             count -> "%s (%s)".formatted(formatCount(count), formatBytes(stream.backlogBytes()))),
-                    formatBitRate(stream.linkBytesPerSecond()),
+                    formatFigure(site, Math.round(stream.linkBytesPerSecond()), Quantities::formatBitRate),
                     stream.clockSkewMillis() == null ? UNKNOWN : formatMillis(stream.clockSkewMillis()));
         }
         printSection(table);

@@ -63,8 +63,12 @@ public final class Verification {
 
     private static void showProgress(ProgressBar progressBar, VerifyReport report) {
         if (report.state() == State.DRAINING) {
+            Long backlogCount = report.backlogCount();
             progressBar.updateProgress(
-                    0, 0, () -> "Waiting for replication; backlog: " + formatCount(report.backlogCount()));
+                    0,
+                    0,
+                    () -> "Waiting for replication; backlog: "
+                            + (backlogCount == null ? "unknown" : formatCount(backlogCount)));
         } else {
             progressBar.updateProgress(
                     (int) (PERCENT * report.scannedFraction()),
