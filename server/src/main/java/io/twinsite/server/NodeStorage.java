@@ -7,6 +7,7 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.DataDirectory;
 import io.twinsite.storage.disk.FileVolume;
@@ -92,6 +93,10 @@ public final class NodeStorage {
 
     public long getTotalDiskBytes() {
         return directory.getEngineDirectory().toFile().getTotalSpace();
+    }
+
+    public ScrubProgress getSegmentScrubProgress() {
+        return engine.getScrubProgress();
     }
 
     public long getEngineBytes() {
