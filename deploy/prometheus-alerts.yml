@@ -169,6 +169,36 @@ groups:
           summary: "The disk of {{ $labels.node }} is full."
           runbook: docs/runbook.md#disk_full
 
+      - alert: TwinsiteDataDamaged
+        expr: twinsite_damaged_records > twinsite_lost_records or twinsite_damaged_replicas > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has damaged data that is not yet repaired."
+          runbook: docs/runbook.md#data_damaged
+
+      - alert: TwinsiteDataRepaired
+        expr: increase(twinsite_repaired_records_total[1h]) > 0 or increase(twinsite_repaired_replicas_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has repaired damaged data; its disk may be failing."
+          runbook: docs/runbook.md#data_damaged
+
+      - alert: TwinsiteDataLost
+        expr: max by (site) (twinsite_lost_records) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Documents at {{ $labels.site }} have no reachable intact copy."
+          runbook: docs/runbook.md#data_lost
+
+      - alert: TwinsiteScrubOverdue
+        expr: twinsite_scrub_segments_unverified_seconds > 604800
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has not completed a scrub for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#scrub_overdue
+
       - alert: TwinsiteOverloaded
         expr: rate(twinsite_store_overload_refusals_total[5m]) > 0
         for: 10m

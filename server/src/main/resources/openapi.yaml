@@ -107,6 +107,19 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/documents/{key}/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Delete a damaged document that has no intact copy, at both sites
+      x-permission: administer
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: The delete. A document that is not lost gets 400.
+          content: { application/json: { schema: { $ref: "#/components/schemas/WriteResult" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/documents/{key}/lock:
     parameters:
       - $ref: "#/components/parameters/Key"
@@ -638,7 +651,9 @@ components:
             - backlog_budget
             - disk_low
             - disk_full
+            - data_damaged
             - data_lost
+            - scrub_overdue
         site: { type: string }
         message: { type: string }
     Change:
@@ -782,6 +797,32 @@ components:
         disk_total_bytes: { type: [integer, "null"], format: int64 }
         link_sent_bytes: { type: [integer, "null"], format: int64 }
         link_received_bytes: { type: [integer, "null"], format: int64 }
+        integrity: { oneOf: [{ $ref: "#/components/schemas/NodeIntegrity" }, { type: "null" }] }
+    NodeIntegrity:
+      type: object
+      description: The node's damage, and its repairs and scrubs since it started.
+      properties:
+        damaged_record_count: { type: integer, description: "Records under repair, lost ones included." }
+        repaired_record_count: { type: integer, format: int64 }
+        lost_record_count: { type: integer }
+        damaged_replica_count: { type: integer }
+        repaired_replica_count: { type: integer, format: int64 }
+        scrubs: { type: array, items: { $ref: "#/components/schemas/ScrubStatus" } }
+    ScrubStatus:
+      type: object
+      properties:
+        target: { enum: [segments, rocksdb, wal] }
+        completed_pass_count: { type: integer, format: int64 }
+        pass_fraction: { type: number, minimum: 0, maximum: 1, description: 1 between passes. }
+        checked_bytes: { type: integer, format: int64 }
+        unverified_seconds: { type: integer, format: int64, description: The time since the last pass ended or the node started. }
+    LostDocument:
+      type: object
+      properties:
+        partition: { type: integer }
+        key: { type: [string, "null"], description: Null if the key is damaged too and no request has named it. }
+        key_base64: { type: [string, "null"] }
+        silent_nodes: { type: array, items: { type: string }, description: Nodes that do not answer and may hold a copy. }
     SiteList:
       type: object
       properties:
@@ -934,6 +975,8 @@ components:
         conflict_count: { type: [integer, "null"], format: int64 }
         replication: { $ref: "#/components/schemas/ReplicationSummary" }
         clocks: { $ref: "#/components/schemas/ClockSummary" }
+        lost_document_count: { type: [integer, "null"] }
+        lost_documents: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/LostDocument" } }
         worst_partitions: { type: array, items: { $ref: "#/components/schemas/PartitionSummary" } }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
     Vector:

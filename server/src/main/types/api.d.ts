@@ -31,6 +31,7 @@ interface NodeStatus {
   leader_count: number;
   recovering_replica_count: number;
   disk_free_bytes: number;
+  integrity: { damaged_record_count: number; damaged_replica_count: number } | null;
 }
 
 interface ReplicationSummary {

@@ -18,17 +18,23 @@ function createStatistics(valuesByLabel) {
 }
 
 /** @param {NodeStatus} node */
+function createNodeState(node) {
+  if (node.integrity && node.integrity.damaged_record_count + node.integrity.damaged_replica_count > 0) {
+    return createElement("span", "error", "damaged");
+  }
+  return node.recovering_replica_count > 0
+    ? createElement("span", "warning", "recovering")
+    : createElement("span", "ok", "up");
+}
+
+/** @param {NodeStatus} node */
 function createNodeRow(node) {
   if (!node.reachable) {
     return createRow("td", [node.name, createElement("span", "error", "unreachable"), "", "", ""]);
   }
-  const state =
-    node.recovering_replica_count > 0
-      ? createElement("span", "warning", "recovering")
-      : createElement("span", "ok", "up");
   return createRow("td", [
     node.name,
-    state,
+    createNodeState(node),
     String(node.leader_count),
     formatBytes(node.disk_free_bytes),
     formatDuration(node.uptime_millis),

@@ -22,6 +22,9 @@ public record Alert(Cause cause, String site, String message) {
         CLOCKS_DISAGREE,
         BACKLOG_BUDGET,
         DISK_LOW,
-        DISK_FULL
+        DISK_FULL,
+        DATA_DAMAGED,
+        DATA_LOST,
+        SCRUB_OVERDUE
     }
 }

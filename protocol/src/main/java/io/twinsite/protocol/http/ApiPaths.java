@@ -29,6 +29,9 @@ public final class ApiPaths {
     /** GET returns an {@link Explanation}. */
     public static final String EXPLAIN = DOCUMENT + "/explain";
 
+    /** POST deletes a document that has no intact copy, at both sites; returns a {@link WriteResult}. */
+    public static final String ACCEPT_LOSS = DOCUMENT + "/accept-loss";
+
     /** GET with a {@link ConflictFilter} and {@code limit=&cursor=} returns a {@link ConflictPage}. */
     public static final String CONFLICTS = "/v1/conflicts";
 

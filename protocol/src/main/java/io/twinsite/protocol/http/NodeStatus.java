@@ -1,5 +1,7 @@
 package io.twinsite.protocol.http;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The state of one node. If it is not {@code reachable}, {@code version} is empty and every number is unknown.
  *
@@ -8,6 +10,7 @@ package io.twinsite.protocol.http;
  * @param processCpuMillis user and system CPU time since the process started
  * @param linkSentBytes replication bytes sent to the other site since the process started
  * @param linkReceivedBytes replication bytes received from the other site since the process started
+ * @param integrity null if the node is unreachable or runs a release before 0.2.0
  */
 public record NodeStatus(
         String name,
@@ -23,7 +26,8 @@ public record NodeStatus(
         long diskFreeBytes,
         long diskTotalBytes,
         long linkSentBytes,
-        long linkReceivedBytes)
+        long linkReceivedBytes,
+        @Nullable NodeIntegrity integrity)
         implements PartialReport {
     @Override
     public boolean isLowerBound(String propertyName) {
@@ -31,6 +35,6 @@ public record NodeStatus(
     }
 
     public static NodeStatus ofUnreachable(String name) {
-        return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
     }
 }

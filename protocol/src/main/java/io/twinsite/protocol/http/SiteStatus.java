@@ -10,6 +10,7 @@ import java.util.List;
  * @param waitingPartitionCount the partitions that started empty and wait for the other site
  * @param conflictCount the records in this site's conflict log
  * @param replication the stream from this site to the other
+ * @param lostDocuments the first of the {@code lostDocumentCount} documents that are known to have no intact copy
  * @param worstPartitions partitions that do not serve, then those with the highest lag
  */
 public record SiteStatus(
@@ -24,6 +25,8 @@ public record SiteStatus(
         long conflictCount,
         ReplicationSummary replication,
         ClockSummary clocks,
+        int lostDocumentCount,
+        List<LostDocumentJson> lostDocuments,
         List<PartitionSummary> worstPartitions,
         List<NodeStatus> nodes)
         implements PartialReport {

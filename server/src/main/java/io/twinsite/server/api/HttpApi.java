@@ -46,6 +46,7 @@ public final class HttpApi {
         routes.addAll(new DocumentRoutes(documents).getRoutes());
         routes.addAll(new VerdictRoutes(services, router, replicas, documents).getRoutes());
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
+        routes.addAll(new LossRoutes(services, router, replicas).getRoutes());
         routes.addAll(new ConflictRoutes(site, services.clock(), conflictLog).getRoutes());
         routes.addAll(new RestoreRoutes(site, documents, conflictLog).getRoutes());
         routes.addAll(new ChangeFeedRoutes(services, router, replicas).getRoutes());

@@ -20,6 +20,7 @@ final class AlertRules {
             StreamAlerts.addAlerts(site, alerts);
             ClockAlerts.addAlerts(site, clockSkewBound, alerts);
             DiskAlerts.addAlerts(site, alerts);
+            DamageAlerts.addAlerts(site, alerts);
         }
         return alerts.getAlerts();
     }

@@ -8,6 +8,7 @@ import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.store.api.PartitionStatus;
 import io.twinsite.store.shard.StoreCounter;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /** Converts one node's report to Prometheus metrics. Only leaders count a partition, so a site's nodes sum to its total. */
@@ -28,6 +29,7 @@ final class NodeMetrics {
         node.addClockMetrics();
         node.addStoreMetrics();
         new ReplicationMetrics(report, metrics).addMetrics();
+        DamageMetrics.addMetrics(Objects.requireNonNull(DamageSummaries.summarizeNode(report)), metrics);
         return metrics.buildSnapshots();
     }
 

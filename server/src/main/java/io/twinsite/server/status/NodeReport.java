@@ -3,6 +3,7 @@ package io.twinsite.server.status;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.clock.ClockStatus;
 import io.twinsite.protocol.http.NodeStatus;
+import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.LinkStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
@@ -25,6 +26,7 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
      * The state of the process and its disk.
      *
      * @param clusterVersion 0 before 0.2.0, which knows only version 1
+     * @param scrubs null before 0.2.0
      */
     public record Resources(
             String version,
@@ -37,7 +39,8 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
             long engineBytes,
             long walBytes,
             long backlogBudgetBytes,
-            @Nullable DiskState disk) {}
+            @Nullable DiskState disk,
+            @Nullable List<ScrubStatus> scrubs) {}
 
     /** Averages over the last few seconds. */
     public record Rates(
@@ -64,6 +67,10 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
 
     Stream<ClockStatus> streamClocks() {
         return shards.stream().map(ShardReport::clocks).filter(Objects::nonNull);
+    }
+
+    Stream<ShardDamage> streamDamage() {
+        return shards.stream().map(ShardReport::damage).filter(Objects::nonNull);
     }
 
     long sumBacklogBytes() {
@@ -97,6 +104,7 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
                 resources.diskFreeBytes(),
                 resources.diskTotalBytes(),
                 streamLinks().mapToLong(LinkStatus::sentBytes).sum(),
-                streamLinks().mapToLong(LinkStatus::receivedBytes).sum());
+                streamLinks().mapToLong(LinkStatus::receivedBytes).sum(),
+                DamageSummaries.summarizeNode(this));
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingReplicaCount the replicas, followers too, whose partition started empty and waits for the other site
  * @param budgetUsedBytes what counts against the backlog's disk budget: the mutation logs of followers too
  * @param clockSkewMillis this node's clock minus the time of its site
- * @param clocks null before 0.2.0
+ * @param clocks null before 0.2.0, as is {@code damage}
  */
 public record ShardReport(
         List<LedPartition> ledPartitions,
@@ -36,7 +36,8 @@ public record ShardReport(
         Map<StoreCounter, Long> counters,
         long budgetUsedBytes,
         long clockSkewMillis,
-        @Nullable ClockStatus clocks) {
+        @Nullable ClockStatus clocks,
+        @Nullable ShardDamage damage) {
     /**
      * A partition that the shard leads.
      *
@@ -61,6 +62,7 @@ public record ShardReport(
         int replicaCount = 0;
         int recoveringCount = 0;
         int waitingCount = 0;
+        int damagedCount = 0;
         for (int groupId : shard.getRaft().getGroupIds()) {
             GroupStatus group = requireNonNull(shard.getRaft().getStatus(groupId));
             Partition partition = shard.findPartition(groupId);
@@ -69,6 +71,7 @@ public record ShardReport(
             }
             replicaCount++;
             recoveringCount += group.isRecovering() ? 1 : 0;
+            damagedCount += group.damage() != null ? 1 : 0;
             waitingCount += partition.isAwaitingPeer() ? 1 : 0;
             if (partition.isLeader()) {
                 ledPartitions.add(new LedPartition(
@@ -95,6 +98,7 @@ public record ShardReport(
                 counters,
                 shard.getStoreContext().getBacklogBudget().getUsedBytes(),
                 shard.getClockSkewMillis(),
-                shard.getSiteClock().getStatus());
+                shard.getSiteClock().getStatus(),
+                new ShardDamage(shard.getRecordRepairer().getStatus(), damagedCount, 0));
     }
 }

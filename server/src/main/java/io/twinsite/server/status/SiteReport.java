@@ -126,6 +126,8 @@ public final class SiteReport {
                 sumPartitions(PartitionStatus::conflictCount),
                 ReplicationEstimates.summarizeReplication(this),
                 ClockSummaries.summarizeSite(this),
+                DamageSummaries.countLostDocuments(this),
+                DamageSummaries.listLostDocuments(this),
                 worstPartitions,
                 nodes);
     }

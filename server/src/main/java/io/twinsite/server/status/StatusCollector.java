@@ -60,7 +60,8 @@ public final class StatusCollector {
                 storage.getEngineBytes(),
                 storage.getWalBytes(),
                 services.config().tuning().computeBacklogBudgetBytes(storage.getTotalDiskBytes()),
-                rateSampler.describeDisk(storage.getDiskMonitor()));
+                rateSampler.describeDisk(storage.getDiskMonitor()),
+                DamageSummaries.readScrubs(storage));
         List<ShardReport> shards = Blocking.awaitResult(services.shards().callAllShards(ShardReport::fromShard));
         return new NodeReport(services.self(), resources, rateSampler.getRates(), shards);
     }

@@ -2,12 +2,15 @@ package io.twinsite.server.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.clock.ClockStatus;
+import io.twinsite.node.repair.RepairStatus;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.ReplicationSummary;
+import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
@@ -37,6 +40,8 @@ class AlertRulesTest {
     private RecoveryState recoveryState = RecoveryState.NONE;
     private ClockStatus clocks = new ClockStatus(0L, true);
     private Long futureVersionCount = 0L;
+    private ShardDamage damage = new ShardDamage(new RepairStatus(0, 5, 0, List.of()), 0, 1);
+    private long unverifiedSeconds;
     private long diskFreeBytes = 500;
     private long clockSkewMillis;
     private double backlogGrowthBytesPerSecond;
@@ -124,6 +129,49 @@ class AlertRulesTest {
     }
 
     @Test
+    void reportsDamageUnderRepair() {
+        damage = new ShardDamage(new RepairStatus(2, 0, 0, List.of()), 1, 0);
+
+        assertThat(findAlerts()).singleElement().satisfies(alert -> {
+            assertThat(alert.cause()).isEqualTo(Cause.DATA_DAMAGED);
+            assertThat(alert.message()).contains("east-1", "record_count=2, replica_count=1");
+        });
+    }
+
+    @Test
+    void namesLostDocumentOnceIfAnyReplicaKnowsItsKey() {
+        var silentNode = new NodeId(Site.WEST, 2);
+        var unnamed = new RepairStatus.LostDocument(0, 7, null, List.of(silentNode));
+        var named = new RepairStatus.LostDocument(0, 7, Key.of("pallet-7"), List.of());
+        damage = new ShardDamage(new RepairStatus(1, 0, 1, List.of(unnamed)), 0, 0);
+        NodeReport first = createNodeReport();
+        damage = new ShardDamage(new RepairStatus(1, 0, 1, List.of(named)), 0, 0);
+        var second = new NodeReport(
+                new NodeId(Site.EAST, 2),
+                first.resources(),
+                first.rates(),
+                createNodeReport().shards());
+        var site = new SiteReport(Site.EAST, 1, List.of(first.node(), second.node()), List.of(first, second));
+
+        assertThat(AlertRules.findAlerts(site, Duration.ofSeconds(5)))
+                .singleElement()
+                .satisfies(alert -> {
+                    assertThat(alert.cause()).isEqualTo(Cause.DATA_LOST);
+                    assertThat(alert.message())
+                            .contains("document_count=1, first_keys=[pallet-7], silent_nodes=[west-2]");
+                });
+    }
+
+    @Test
+    void reportsScrubAsOverdueAfterOneWeek() {
+        unverifiedSeconds = Duration.ofDays(7).toSeconds();
+        assertThat(findAlerts()).isEmpty();
+
+        unverifiedSeconds++;
+        assertThat(findAlerts()).extracting(Alert::cause).containsOnly(Cause.SCRUB_OVERDUE);
+    }
+
+    @Test
     void warnsOneDayBeforeDiskIsFull() {
         diskState = new NodeReport.DiskState(false, 10, 86_400L);
         assertThat(findAlerts()).isEmpty();
@@ -192,7 +240,21 @@ class AlertRulesTest {
                 futureVersionCount);
         return new NodeReport(
                 NODE,
-                new NodeReport.Resources("test", 2, 0, 0, 0, diskFreeBytes, 1000, 0, 0, BUDGET_BYTES, diskState),
+                new NodeReport.Resources(
+                        "test",
+                        2,
+                        0,
+                        0,
+                        0,
+                        diskFreeBytes,
+                        1000,
+                        0,
+                        0,
+                        BUDGET_BYTES,
+                        diskState,
+                        Stream.of(ScrubStatus.Target.values())
+                                .map(target -> new ScrubStatus(target, 0, 0.5, 0, unverifiedSeconds))
+                                .toList()),
                 new NodeReport.Rates(0, backlogGrowthBytesPerSecond, REPLICA_COUNT * backlogGrowthBytesPerSecond, 0),
                 List.of(new ShardReport(
                         List.of(partition),
@@ -204,6 +266,7 @@ class AlertRulesTest {
                         Map.of(),
                         REPLICA_COUNT * replicator.outbound().getBacklogBytes(),
                         clockSkewMillis,
-                        clocks)));
+                        clocks,
+                        damage)));
     }
 }

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.report.DamagePrinter;
 import io.twinsite.tools.report.DocumentPrinter;
 import io.twinsite.tools.terminal.Terminal;
 import java.io.FileInputStream;
@@ -92,6 +94,20 @@ final class DocumentCommand {
                     client.fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, key), Explanation.class),
                     DocumentPrinter::printExplanation);
         }
+    }
+
+    @Command(name = "accept-loss", description = "Delete a damaged document that has no intact copy, at both sites.")
+    void acceptLoss(
+            @Parameters(paramLabel = "KEY") String key,
+            @Mixin SiteOptions site,
+            @Mixin ConfirmationOptions confirmation,
+            @Mixin OutputOptions output) {
+        try (var client = site.connectToSite(clusterOptions)) {
+            DamagePrinter.printSilentNodes(client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class), key);
+        }
+        confirmation.confirmAction(
+                "This deletes the document at both sites, and with it any other version at the other site and any copy on a node that does not answer.");
+        sendWrite(ApiRequest.post(ApiPaths.ACCEPT_LOSS, key), "Deleted " + key, site, output);
     }
 
     private void sendWrite(ApiRequest request, String action, SiteOptions site, OutputOptions output) {

@@ -27,7 +27,7 @@ public final class StatusPrinter {
     /** A stream whose lag exceeds this gets its estimates and worst partitions shown. */
     private static final long NOTABLE_LAG_MILLIS = 1000;
 
-    private static final String UNKNOWN = "unknown";
+    static final String UNKNOWN = "unknown";
 
     private StatusPrinter() {}
 
@@ -43,6 +43,7 @@ public final class StatusPrinter {
         reachableSites.forEach(StatusPrinter::printEstimates);
         printWorstPartitions(reachableSites);
         printNodes(status.sites());
+        DamagePrinter.printDamage(reachableSites);
     }
 
     private static void printSites(List<SiteStatus> sites) {
@@ -169,7 +170,7 @@ public final class StatusPrinter {
         return value == 0 ? UNKNOWN : ">= " + formatter.apply(value);
     }
 
-    private static void printSection(Table table) {
+    static void printSection(Table table) {
         printLine("");
         table.print();
     }

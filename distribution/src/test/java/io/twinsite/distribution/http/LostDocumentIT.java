@@ -1,0 +1,82 @@
+package io.twinsite.distribution.http;
+
+import static io.twinsite.distribution.fixture.Conditions.waitUntilAsserted;
+import static io.twinsite.distribution.http.ApiAssertions.assertProblem;
+import static io.twinsite.distribution.http.StatusAssertions.waitForAlert;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.distribution.fixture.SegmentFiles;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.http.Alert;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What an operator sees and does when every copy of a document at a site is damaged. */
+class LostDocumentIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private static final List<String> EAST_NODES = List.of("east-1", "east-2", "east-3");
+    private static final List<String> ALL_NODES = List.of("east-1", "east-2", "east-3", "west-1", "west-2", "west-3");
+
+    @Test
+    void namesLostKeysUntilTheyAreRepairedReplacedOrAccepted() {
+        List<String> keys = List.of("repaired", "replaced", "accepted");
+        keys.forEach(key -> CLUSTER.putDocument("east", key, getBody(key)));
+        CLUSTER.assertSitesIdentical();
+        var segments = new SegmentFiles(CLUSTER);
+        segments.waitForFlush("east", ALL_NODES);
+        ALL_NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        for (String key : keys) {
+            (key.equals("repaired") ? EAST_NODES : ALL_NODES).forEach(node -> segments.flipBit(node, getBody(key)));
+        }
+        CLUSTER.getLink().cutLink();
+        CLUSTER.startNodes(ALL_NODES.toArray(String[]::new));
+        ApiClient east = CLUSTER.getClient("east");
+
+        keys.forEach(key -> waitUntilAsserted(
+                () -> assertProblem(east, ApiRequest.get(ApiPaths.DOCUMENT, key), ProblemCode.DATA_LOST)));
+        waitForAlert(CLUSTER, Alert.Cause.DATA_LOST, "document_count=3");
+        assertThat(CLUSTER.runTwinsite("status").stdout()).containsPattern("(?m)^repaired +east/\\d+ +west-");
+        assertThat(CLUSTER.runTwinsite("document", "accept-loss", "repaired")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("may hold an intact copy", "at both sites");
+
+        CLUSTER.getLink().healLink();
+        CLUSTER.waitForDocument("east", "repaired", getBody("repaired"));
+        assertThat(CLUSTER.runTwinsite("document", "accept-loss", "repaired", "--yes")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("not lost");
+        CLUSTER.putDocument("east", "replaced", "{}");
+        waitUntilAsserted(() -> CLUSTER.runTwinsite("document", "accept-loss", "accepted", "--yes")
+                .assertSuccess());
+
+        CLUSTER.assertSitesIdentical();
+        CLUSTER.waitUntilHealthy();
+        assertProblem(CLUSTER.getClient("west"), ApiRequest.get(ApiPaths.DOCUMENT, "accepted"), ProblemCode.NOT_FOUND);
+        assertThat(east.fetchBytes(ApiRequest.get(ApiPaths.METRICS)))
+                .asString(UTF_8)
+                .containsPattern("twinsite_repaired_records_total\\{.*} 1.0")
+                .containsPattern("twinsite_lost_records\\{.*} 0.0");
+    }
+
+    @Test
+    void reportsCompletedPassOfEveryScrub() {
+        waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().getSite("east").nodes())
+                .flatMap(node -> node.integrity().scrubs())
+                .isNotEmpty()
+                .allMatch(scrub -> scrub.completedPassCount() > 0));
+    }
+
+    private static String getBody(String key) {
+        return "{\"load\":\"body of %s\"}".formatted(key);
+    }
+}

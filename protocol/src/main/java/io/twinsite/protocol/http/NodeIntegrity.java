@@ -1,0 +1,18 @@
+package io.twinsite.protocol.http;
+
+import java.util.List;
+
+/**
+ * The damage that one node has found, and its repairs since it started.
+ *
+ * @param damagedRecordCount the document records under repair, those of lost documents included
+ * @param lostRecordCount the damaged records for which no node of either site has supplied a copy
+ * @param damagedReplicaCount the replicas that need a snapshot from an intact one
+ */
+public record NodeIntegrity(
+        int damagedRecordCount,
+        long repairedRecordCount,
+        int lostRecordCount,
+        int damagedReplicaCount,
+        long repairedReplicaCount,
+        List<ScrubStatus> scrubs) {}
