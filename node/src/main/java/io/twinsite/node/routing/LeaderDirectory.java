@@ -1,5 +1,9 @@
 package io.twinsite.node.routing;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.twinsite.model.NodeClock;
+import io.twinsite.node.NodeId;
+import io.twinsite.model.MapRevision;
 import io.twinsite.model.Site;
 import io.twinsite.raft.RecoveryEpochs;
 import java.util.List;
@@ -21,12 +25,8 @@ public final class LeaderDirectory {
     /** Shorter than the interval between announcements, and longer than a burst of delayed ones. */
     private static final long MIN_CHALLENGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /**
-     * A consistent copy of the local site's leaders.
-     *
-     * @param revision the number of elections and of known nodes, on which nodes agree without a coordinator
-     */
-    public record LeaderMap(long revision, int[] leaders) {}
+    /** A consistent copy of the local site's leaders. */
+    public record LeaderMap(MapRevision revision, int[] leaders) {}
 
     private final Site localSite;
     private final AtomicIntegerArray localLeaders;
@@ -40,11 +40,15 @@ public final class LeaderDirectory {
     private final long[] localChallengeNanos;
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private volatile long revision;
+    private final RevisionTracker revisions;
+    private volatile boolean areEpochsEnabled;
+    private final AtomicInteger unknownLeaderCount;
     private int knownNodeCount;
 
     public LeaderDirectory(Site localSite, int partitionCount) {
         this.localSite = localSite;
+        revisions = new RevisionTracker(localSite);
+        unknownLeaderCount = new AtomicInteger(partitionCount);
         localLeaders = new AtomicIntegerArray(partitionCount);
         remoteLeaders = new AtomicIntegerArray(partitionCount);
         localTerms = new long[partitionCount];
@@ -59,8 +63,29 @@ public final class LeaderDirectory {
         return (site == localSite ? localLeaders : remoteLeaders).get(partition);
     }
 
-    public long getRevision() {
-        return revision;
+    public MapRevision getRevision() {
+        return revisions.getRevision();
+    }
+
+    public MapEpochs getEpochs() {
+        return revisions.getEpochs();
+    }
+
+    /** Adopts the epochs that an earlier process of this node stored. */
+    public void restoreEpochs(MapEpochs storedEpochs) {
+        changeRevision(() -> revisions.mergeEpochs(storedEpochs));
+    }
+
+    /**
+     * Lets this site leave the first epoch. No node of the site may run an earlier release again, because clients would
+     * ignore its maps.
+     */
+    public void enableEpochs() {
+        areEpochsEnabled = true;
+    }
+
+    public boolean areEpochsEnabled() {
+        return areEpochsEnabled || getRevision().epoch() > MapRevision.FIRST_EPOCH;
     }
 
     public synchronized LeaderMap getLeaderMap() {
@@ -68,7 +93,7 @@ public final class LeaderDirectory {
         for (int partition = 0; partition < leaders.length; partition++) {
             leaders[partition] = localLeaders.get(partition);
         }
-        return new LeaderMap(revision, leaders);
+        return new LeaderMap(getRevision(), leaders);
     }
 
     /** Registers a non-blocking listener that runs on a shard thread after each change of the revision. */
@@ -79,29 +104,46 @@ public final class LeaderDirectory {
     /** Raises the revision for each new node, which may be a leader whose address was unknown. */
     public synchronized void recordKnownNodeCount(int nodeCount) {
         if (nodeCount > knownNodeCount) {
-            revision += nodeCount - knownNodeCount;
+            changeRevision(() -> revisions.recordChange(nodeCount - knownNodeCount));
             knownNodeCount = nodeCount;
-            listeners.forEach(Runnable::run);
         }
+    }
+
+    boolean isComplete() {
+        return unknownLeaderCount.get() == 0;
+    }
+
+    void receiveEpochs(NodeId sender, MapEpochs epochs) {
+        changeRevision(() -> revisions.receiveEpochs(sender, epochs));
+    }
+
+    /** Returns whether an epoch was due, in which case the caller must announce the new one. */
+    boolean startEpochIfDue(NodeClock clock) {
+        if (!revisions.isEpochDue() || !areEpochsEnabled()) {
+            return false;
+        }
+        changeRevision(() -> revisions.startEpoch(TimeUnit.NANOSECONDS.toMicros(clock.getWallNanos())));
+        return true;
     }
 
     synchronized void recordLocalLeader(int partition, int nodeNumber, long term, long nowNanos) {
         if (!replacesClaim(term, localTerms[partition], nowNanos - localClaimNanos[partition])) {
             return;
         }
-        // Following a delayed claim and then the leader again would leave this revision above the other nodes' for
-        // good.
+        // Following a delayed claim would send clients to a deposed leader.
         if (term < localTerms[partition] && recordChallenge(partition, nowNanos) < MIN_CHALLENGE_NANOS) {
             return;
         }
         localClaimNanos[partition] = nowNanos;
         localChallengeNanos[partition] = nowNanos;
         if (term != localTerms[partition] || nodeNumber != localLeaders.get(partition)) {
-            localLeaders.set(partition, nodeNumber);
-            revision += Math.max(
-                    1, RecoveryEpochs.getElectionCount(term) - RecoveryEpochs.getElectionCount(localTerms[partition]));
+            if (localLeaders.getAndSet(partition, nodeNumber) == NO_LEADER) {
+                unknownLeaderCount.decrementAndGet();
+            }
+            long addedElectionCount =
+                    RecoveryEpochs.getElectionCount(term) - RecoveryEpochs.getElectionCount(localTerms[partition]);
             localTerms[partition] = term;
-            listeners.forEach(Runnable::run);
+            changeRevision(() -> revisions.recordChange(addedElectionCount));
         }
     }
 
@@ -110,6 +152,14 @@ public final class LeaderDirectory {
             remoteLeaders.set(partition, nodeNumber);
             remoteTerms[partition] = term;
             remoteClaimNanos[partition] = nowNanos;
+        }
+    }
+
+    private synchronized void changeRevision(Runnable change) {
+        MapRevision oldRevision = getRevision();
+        change.run();
+        if (getRevision().isNewerThan(oldRevision)) {
+            listeners.forEach(Runnable::run);
         }
     }
 

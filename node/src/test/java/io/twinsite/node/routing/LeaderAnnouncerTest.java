@@ -2,6 +2,7 @@ package io.twinsite.node.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
@@ -15,7 +16,7 @@ final class LeaderAnnouncerTest implements NodeClock {
     private static final NodeId PEER = new NodeId(Site.EAST, 2);
 
     private final LeaderDirectory directory = new LeaderDirectory(Site.EAST, 1);
-    private final LeaderAnnouncer announcer = new LeaderAnnouncer(SELF, this, (_, _, _, _) -> {}, directory);
+    private final LeaderAnnouncer announcer = new LeaderAnnouncer(SELF, this, (_, _, _, _) -> {}, directory, new ClusterVersion(ClusterVersion.V1));
     private long nowNanos;
 
     @Override
@@ -31,7 +32,7 @@ final class LeaderAnnouncerTest implements NodeClock {
     @Test
     void keepsOwnLeadershipWhenDeposedLeaderResumesAfterLongPause() {
         announcer.recordLeader(0, SELF.number(), 2);
-        long expectedRevision = directory.getRevision();
+        var expectedRevision = directory.getRevision();
         advanceSeconds(60);
 
         receiveClaimOfPeer(1);
@@ -71,7 +72,7 @@ final class LeaderAnnouncerTest implements NodeClock {
     }
 
     private void receiveClaimOfPeer(long term) {
-        announcer.receiveAnnouncement(PEER, new Announcement(0, new TreeMap<>(Map.of(0, term))));
+        announcer.receiveAnnouncement(PEER, new Announcement(0, new TreeMap<>(Map.of(0, term)), MapEpochs.FIRST));
     }
 
     private void advanceSeconds(int seconds) {

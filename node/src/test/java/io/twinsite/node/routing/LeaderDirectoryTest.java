@@ -20,7 +20,7 @@ final class LeaderDirectoryTest {
         directory.recordLocalLeader(1, 2, 1, 0);
 
         assertThat(directory.getLeaderMap().leaders()).containsExactly(3, 2);
-        assertThat(directory.getRevision()).isEqualTo(8);
+        assertThat(directory.getRevision().counter()).isEqualTo(8);
         assertThat(notificationCount).hasValue(2);
     }
 
@@ -35,7 +35,7 @@ final class LeaderDirectoryTest {
         directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(10).toNanos());
         directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(12).toNanos());
         assertThat(directory.getLeader(Site.EAST, 0)).isEqualTo(2);
-        assertThat(directory.getRevision()).isEqualTo(10);
+        assertThat(directory.getRevision().counter()).isEqualTo(10);
     }
 
     @Test
@@ -47,7 +47,7 @@ final class LeaderDirectoryTest {
             directory.recordLocalLeader(0, 1, 9, resumeNanos + 2);
         }
 
-        assertThat(directory.getRevision()).isEqualTo(9);
+        assertThat(directory.getRevision().counter()).isEqualTo(9);
     }
 
     @Test

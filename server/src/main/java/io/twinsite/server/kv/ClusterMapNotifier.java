@@ -4,9 +4,9 @@ import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.twinsite.model.MapRevision;
 import io.netty.channel.Channel;
 import io.twinsite.protocol.config.ClusterFile;
-import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvMagic;
@@ -34,8 +34,8 @@ final class ClusterMapNotifier {
     private final ClusterMapCache cache;
     private final ResponseWriter writer;
     private final AtomicBoolean scheduled = new AtomicBoolean();
-    private long sentRevision = -1;
-    private long pushedRevision = -1;
+    private MapRevision sentRevision = MapRevision.NONE;
+    private MapRevision pushedRevision = MapRevision.NONE;
     private int pushCount;
     private boolean redirectDue;
 
@@ -65,7 +65,7 @@ final class ClusterMapNotifier {
 
     /** Returns a response that makes the client route its request again. It carries each revision only once. */
     KvFrame createRedirect(ReplyFactory reply) {
-        return sentRevision < cache.getRevision()
+        return cache.getRevision().isNewerThan(sentRevision)
                 ? reply.createJsonResponse(KvStatus.NOT_MY_PARTITION, takeMap())
                 : reply.createResponse(KvStatus.NOT_MY_PARTITION);
     }
@@ -78,8 +78,8 @@ final class ClusterMapNotifier {
 
     private void notifyClient() {
         scheduled.set(false);
-        long revision = cache.getRevision();
-        boolean hasStaleMap = sentRevision >= 0 && sentRevision < revision;
+        MapRevision revision = cache.getRevision();
+        boolean hasStaleMap = !sentRevision.equals(MapRevision.NONE) && revision.isNewerThan(sentRevision);
         if (!hasStaleMap || !session.isAuthenticated() || !channel.isWritable()) {
             return;
         }
@@ -92,8 +92,8 @@ final class ClusterMapNotifier {
         }
     }
 
-    private void pushRevision(long revision) {
-        pushCount = revision == pushedRevision ? pushCount + 1 : 1;
+    private void pushRevision(MapRevision revision) {
+        pushCount = revision.equals(pushedRevision) ? pushCount + 1 : 1;
         pushedRevision = revision;
         if (pushCount < MAX_PUSH_COUNT) {
             scheduleNotification(REPEAT_INTERVAL_MILLIS);
@@ -101,10 +101,10 @@ final class ClusterMapNotifier {
         sendPush(revision, NO_BYTES);
     }
 
-    private void sendPush(long revision, byte[] map) {
+    private void sendPush(MapRevision revision, byte[] map) {
         byte[] extras = ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(ClusterMap.EPOCH)
-                .putLong(revision)
+                .putLong(revision.epoch())
+                .putLong(revision.counter())
                 .array();
         byte[] bucket = session.isBucketSelected() ? ClusterFile.BUCKET.getBytes(UTF_8) : NO_BYTES;
         int datatype = map.length == 0 ? KvFrame.DATATYPE_RAW : KvFrame.DATATYPE_JSON;

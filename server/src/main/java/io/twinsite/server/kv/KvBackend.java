@@ -1,5 +1,6 @@
 package io.twinsite.server.kv;
 
+import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.store.api.Request;
@@ -16,7 +17,7 @@ interface KvBackend {
     void submitRequest(Request request, Consumer<Response> callback);
 
     /** Returns the revision that {@link #createClusterMap} would report, without building the map. */
-    long getMapRevision();
+    MapRevision getMapRevision();
 
     ClusterMap createClusterMap();
 

@@ -1,5 +1,6 @@
 package io.twinsite.server.kv;
 
+import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.node.routing.LeaderDirectory.LeaderMap;
 import io.twinsite.protocol.config.Member;
@@ -30,7 +31,7 @@ record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoo
     }
 
     @Override
-    public long getMapRevision() {
+    public MapRevision getMapRevision() {
         return services.leaders().getRevision();
     }
 

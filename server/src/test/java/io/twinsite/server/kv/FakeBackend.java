@@ -1,5 +1,6 @@
 package io.twinsite.server.kv;
 
+import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.twinsite.protocol.kv.ClusterMap;
@@ -15,14 +16,18 @@ final class FakeBackend implements KvBackend {
 
     private final List<Consumer<Response>> callbacks = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
-    private long revision = 1;
+    private MapRevision revision = new MapRevision(MapRevision.FIRST_EPOCH, 1);
 
     void answerRequest(int index, Response response) {
         callbacks.get(index).accept(response);
     }
 
     void advanceRevision() {
-        revision++;
+        setRevision(new MapRevision(revision.epoch(), revision.counter() + 1));
+    }
+
+    void setRevision(MapRevision newRevision) {
+        revision = newRevision;
         listeners.forEach(Runnable::run);
     }
 
@@ -43,7 +48,7 @@ final class FakeBackend implements KvBackend {
     }
 
     @Override
-    public long getMapRevision() {
+    public MapRevision getMapRevision() {
         return revision;
     }
 

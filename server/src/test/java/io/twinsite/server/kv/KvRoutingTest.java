@@ -2,6 +2,8 @@ package io.twinsite.server.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvFeature;
@@ -75,6 +77,19 @@ class KvRoutingTest {
         assertThat(client.callServer(client.createGet()).partitionOrStatus()).isEqualTo(KvStatus.NOT_MY_PARTITION);
         client.sendFrame(client.createGet());
         assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
+    void pushesNewEpochWhoseCounterIsLower() {
+        client.performHandshake(Role.APPLICATION, KvFeature.REVISION_PUSH);
+
+        backend.setRevision(new MapRevision(7, 0));
+        client.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(client.receiveFrames().getFirst().extras())
+                .isEqualTo(ByteBuffer.allocate(16).putLong(7).putLong(0).array());
+        assertThat(ClusterMap.parseJson(client.callServer(client.createGet()).value()).revision())
+                .isEqualTo(new MapRevision(7, 0));
     }
 
     @Test

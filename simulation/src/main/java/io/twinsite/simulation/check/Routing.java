@@ -1,5 +1,9 @@
 package io.twinsite.simulation.check;
 
+import java.util.stream.Stream;
+import java.util.function.BinaryOperator;
+import java.util.EnumMap;
+import io.twinsite.model.MapRevision;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.routing.LeaderDirectory;
@@ -16,8 +20,8 @@ import java.util.TreeMap;
 
 /**
  * From the first quiescence on, every node names a partition's leader once that has led for one announcement interval.
- * At a site whose terms went backward, the older claim must expire first and the new one must be repeated. The nodes of
- * any other site also agree on the map's revision.
+ * At a site whose terms went backward, the older claim must expire first and the new one must be repeated. A site's
+ * nodes then agree on the map's revision, and no client can hold a higher one.
  */
 final class Routing implements Invariant {
     // These repeat docs/architecture.md, so that a change of the production constants fails the check.
@@ -30,6 +34,7 @@ final class Routing implements Invariant {
     private final SimulatedCluster cluster;
     private final CommitHistory history;
     private final Map<GroupId, StablePeriod> periods = new HashMap<>();
+    private final Map<Site, MapRevision> highestRevisions = new EnumMap<>(Site.class);
     private boolean isEnabled;
     private long lastFaultNanos;
 
@@ -50,6 +55,9 @@ final class Routing implements Invariant {
 
     @Override
     public void onTimeElapsed(long elapsedNanos) {
+        for (var site : Site.values()) {
+            updateHighestRevision(site);
+        }
         if (!isEnabled) {
             return;
         }
@@ -61,7 +69,7 @@ final class Routing implements Invariant {
             }
         }
         for (var site : Site.values()) {
-            if (history.isIntact(site) && isChecked(site, Duration.ZERO)) {
+            if (isChecked(site, Duration.ZERO)) {
                 checkRevisions(site);
             }
         }
@@ -119,7 +127,7 @@ final class Routing implements Invariant {
     }
 
     private void checkRevisions(Site site) {
-        var revisionsByNode = new TreeMap<NodeId, Long>();
+        var revisionsByNode = new TreeMap<NodeId, MapRevision>();
         cluster.getNodes(site)
                 .forEach(node ->
                         revisionsByNode.put(node.getId(), getDirectory(node).getRevision()));
@@ -127,6 +135,26 @@ final class Routing implements Invariant {
                 revisionsByNode.values().stream().distinct().count() <= 1,
                 "routing: the nodes of one site have different map revisions",
                 revisionsByNode);
+        Violation.checkThat(
+                revisionsByNode.containsValue(highestRevisions.get(site)),
+                "routing: a client may hold a higher map revision than the nodes",
+                "highestRevision=%s, revisions=%s".formatted(highestRevisions.get(site), revisionsByNode));
+    }
+
+    private void updateHighestRevision(Site site) {
+        // Simulated nodes do not store their epochs, so an epoch is lost with the last process that knows it.
+        long knownEpoch = listDirectories(cluster.getNodes())
+                .mapToLong(directory -> directory.getEpochs().getEpoch(site))
+                .max()
+                .orElse(0);
+        highestRevisions.computeIfPresent(site, (_, revision) -> revision.epoch() > knownEpoch ? null : revision);
+        listDirectories(cluster.getNodes(site))
+                .forEach(directory -> highestRevisions.merge(
+                        site, directory.getRevision(), BinaryOperator.maxBy(MapRevision::compareTo)));
+    }
+
+    private static Stream<LeaderDirectory> listDirectories(List<SimulatedNode> nodes) {
+        return nodes.stream().filter(node -> node.getProcess() != null).map(Routing::getDirectory);
     }
 
     private static LeaderDirectory getDirectory(SimulatedNode node) {
