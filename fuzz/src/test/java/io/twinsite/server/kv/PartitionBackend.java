@@ -1,5 +1,6 @@
 package io.twinsite.server.kv;
 
+import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.twinsite.model.ClusterVersion;
@@ -101,13 +102,13 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     }
 
     @Override
-    public long getMapRevision() {
-        return 0;
+    public MapRevision getMapRevision() {
+        return new MapRevision(MapRevision.FIRST_EPOCH, 0);
     }
 
     @Override
     public ClusterMap createClusterMap() {
-        return new ClusterMap(0, false, List.of(), List.of(), new int[] {ClusterMap.NO_LEADER});
+        return new ClusterMap(getMapRevision(), false, List.of(), List.of(), new int[] {ClusterMap.NO_LEADER});
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.twinsite.protocol.kv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.MapRevision;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -20,11 +21,8 @@ import java.util.List;
  * @param passiveNodes the site's other nodes, running or not, to which a client sends nothing
  * @param leaderIndexes for each partition, the index of its leader in {@code nodes}, or {@link #NO_LEADER}
  */
-public record ClusterMap(long revision, boolean tls, List<Node> nodes, List<Node> passiveNodes, int[] leaderIndexes) {
+public record ClusterMap(MapRevision revision, boolean tls, List<Node> nodes, List<Node> passiveNodes, int[] leaderIndexes) {
     public static final int NO_LEADER = -1;
-
-    /** The major part of every revision. */
-    public static final long EPOCH = 1;
 
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -52,7 +50,8 @@ public record ClusterMap(long revision, boolean tls, List<Node> nodes, List<Node
                 .valueStream()
                 .mapToInt(row -> row.path(0).asInt(NO_LEADER))
                 .toArray();
-        return new ClusterMap(root.path("rev").asLong(), tls, nodes, List.of(), leaderIndexes);
+        var revision = new MapRevision(root.path("revEpoch").asLong(), root.path("rev").asLong());
+        return new ClusterMap(revision, tls, nodes, List.of(), leaderIndexes);
     }
 
     /** Returns the JSON for a connection that has selected no bucket. */
@@ -78,7 +77,7 @@ public record ClusterMap(long revision, boolean tls, List<Node> nodes, List<Node
     }
 
     private ObjectNode createGlobalConfig() {
-        ObjectNode root = MAPPER.createObjectNode().put("rev", revision).put("revEpoch", EPOCH);
+        ObjectNode root = MAPPER.createObjectNode().put("rev", revision.counter()).put("revEpoch", revision.epoch());
         var nodeArray = root.putArray("nodesExt");
         for (Node node : nodes) {
             addNodeEntry(nodeArray, node)

@@ -1,5 +1,6 @@
 package io.twinsite.tools.kv;
 
+import io.twinsite.model.MapRevision;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.twinsite.protocol.config.Address;
@@ -26,7 +27,7 @@ final class KvRouter {
     private final ClusterFile cluster;
     private final @Nullable SslContext tls;
     private final Map<Address, Node> nodes = new LinkedHashMap<>();
-    private volatile ClusterMap clusterMap = new ClusterMap(-1, false, List.of(), List.of(), new int[0]);
+    private volatile ClusterMap clusterMap = new ClusterMap(MapRevision.NONE, false, List.of(), List.of(), new int[0]);
     private volatile long batchIntervalNanos;
     private List<Node> mappedNodes = List.of();
     private byte[] lastMapJson = {};
@@ -68,7 +69,7 @@ final class KvRouter {
         }
         lastMapJson = json;
         var offeredMap = ClusterMap.parseJson(json);
-        if (offeredMap.revision() > clusterMap.revision() && offeredMap.leaderIndexes().length > 0) {
+        if (offeredMap.revision().isNewerThan(clusterMap.revision()) && offeredMap.leaderIndexes().length > 0) {
             mappedNodes = offeredMap.nodes().stream()
                     .map(node -> nodes.computeIfAbsent(new Address(node.host(), node.kvPort()), Node::new))
                     .toList();
