@@ -103,7 +103,7 @@ public final class PlacementPlanner {
         List<Integer> voters = assignment.getVoters(partition);
         Stream<Integer> donors = voters.size() < InitialPlacement.REPLICA_COUNT
                 ? Stream.of(NO_NODE)
-                : voters.stream().filter(this::isEvacuating);
+                : voters.stream().filter(voter -> isEvacuating(voter) || sharesRack(partition, voter, voter));
         donors.flatMap(donor -> streamMoves(partition, donor, availableNodes))
                 .min(Comparator.<Move>comparingInt(move -> rankReceiverLoad(assignment.getLoad(move.receiver())))
                         .thenComparing(createMoveOrder()))

@@ -1,5 +1,9 @@
 package io.twinsite.node.placement;
 
+import java.util.function.IntFunction;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
@@ -11,11 +15,14 @@ import java.util.stream.IntStream;
 public final class RecoveryPlanner {
     private RecoveryPlanner() {}
 
-    /** Returns one order per blocked partition, for the survivor with the most complete log. */
-    public static List<PlacementOrder> planRecovery(SiteReplicas replicas) {
+    /**
+     * Returns one order per blocked partition, for the survivor with the most complete log. Each has at least two voters,
+     * so that no single copy acknowledges a write, unless only one node reports.
+     */
+    public static List<PlacementOrder> planRecovery(SiteReplicas replicas, IntFunction<String> rackOfNode) {
         return IntStream.range(0, replicas.getPartitionCount())
                 .filter(partition -> isBlocked(replicas, partition))
-                .mapToObj(partition -> createOrder(replicas, partition))
+                .mapToObj(partition -> createOrder(replicas, partition, rackOfNode))
                 .toList();
     }
 
@@ -54,16 +61,25 @@ public final class RecoveryPlanner {
                 || status.blockedCause() == BlockedCause.CONFLICTING_HISTORIES;
     }
 
-    private static PlacementOrder createOrder(SiteReplicas replicas, int partition) {
+    private static PlacementOrder createOrder(SiteReplicas replicas, int partition, IntFunction<String> rackOfNode) {
         List<Integer> nodes = List.copyOf(replicas.getReportingNodes());
         int source = replicas.findMostCompleteReplica(partition)
                 .map(SiteReplicas.Replica::node)
                 .orElse(nodes.get(partition % nodes.size()));
         Membership current = replicas.getMembership(partition);
-        List<Integer> survivors = nodes.stream()
+        var voters = new ArrayList<>(nodes.stream()
                 .filter(node -> node == source || current.isVoter(node))
-                .toList();
+                .toList());
+        if (voters.size() == 1) {
+            // The rotation spreads the new replicas over the nodes that rank equally.
+            var candidates = new ArrayList<>(nodes);
+            Collections.rotate(candidates, partition);
+            candidates.stream()
+                    .filter(node -> node != source)
+                    .min(Comparator.comparing(node -> rackOfNode.apply(node).equals(rackOfNode.apply(source))))
+                    .ifPresent(voters::add);
+        }
         return new PlacementOrder(
-                PlacementOrder.Action.FORCE_RECOVERY, partition, source, Membership.ofVoters(survivors, 0), 0);
+                PlacementOrder.Action.FORCE_RECOVERY, partition, source, Membership.ofVoters(voters, 0), 0);
     }
 }

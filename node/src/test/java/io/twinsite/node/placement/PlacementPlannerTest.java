@@ -91,6 +91,16 @@ final class PlacementPlannerTest {
         assertThat(copyCount).isZero();
     }
 
+    @Test
+    void separatesReplicasThatRecoveryPutInOneRack() {
+        createSite(6, 3);
+        memberships.set(0, Membership.ofVoters(List.of(1, 4), 0));
+
+        runUntilSettled();
+
+        assertThat(memberships.getFirst().voters()).map(node -> node % 3).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
     private void createSite(int nodeCount, int racks) {
         rackCount = racks;
         var racksByNode = new TreeMap<Integer, String>();

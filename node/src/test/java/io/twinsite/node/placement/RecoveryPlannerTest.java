@@ -2,6 +2,9 @@ package io.twinsite.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.regex.Pattern;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
@@ -61,13 +64,30 @@ final class RecoveryPlannerTest {
         assertThat(planRecovery(shorter, longest, shorter)).isEmpty();
     }
 
+    /** Node 3 is the only survivor, and a node's rack is its number modulo 3. */
+    @ParameterizedTest
+    @CsvSource({"'6 7 9', '3 7'", "'6', '3 6'", "'', '3'"})
+    void addsSecondVoterPreferablyFromAnotherRack(String spareNodes, String expectedVoters) {
+        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        statusesByNode.put(3, List.of(createStatus(HISTORY_ID, 5, 10, BlockedCause.MAJORITY_LOST)));
+        parseNodes(spareNodes).forEach(node -> statusesByNode.put(node, List.of()));
+
+        assertThat(RecoveryPlanner.planRecovery(new SiteReplicas(1, statusesByNode), node -> "rack-" + node % 3))
+                .containsExactly(new PlacementOrder(
+                        PlacementOrder.Action.FORCE_RECOVERY, 0, 3, Membership.ofVoters(parseNodes(expectedVoters), 0), 0));
+    }
+
+    private static List<Integer> parseNodes(String nodes) {
+        return Pattern.compile("\\d+").matcher(nodes).results().map(match -> Integer.valueOf(match.group())).toList();
+    }
+
     /** Takes the statuses of nodes 1, 2 and so on. */
     private static List<PlacementOrder> planRecovery(GroupStatus... statuses) {
         var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
         for (GroupStatus status : statuses) {
             statusesByNode.put(statusesByNode.size() + 1, List.of(status));
         }
-        return RecoveryPlanner.planRecovery(new SiteReplicas(1, statusesByNode));
+        return RecoveryPlanner.planRecovery(new SiteReplicas(1, statusesByNode), node -> "rack-" + node);
     }
 
     private static GroupStatus createStatus(long historyId, long term, long lastIndex, BlockedCause cause) {

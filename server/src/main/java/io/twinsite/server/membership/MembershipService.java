@@ -49,7 +49,7 @@ public final class MembershipService {
         return Stream.concat(
                         new MemberRoutes(services, registry, exchange, control, coordinator, stalledNodes)
                                 .getRoutes().stream(),
-                        new RecoveryRoutes(services, control).getRoutes().stream())
+                        new RecoveryRoutes(services, registry, control).getRoutes().stream())
                 .toList();
     }
 

@@ -3,6 +3,9 @@ package io.twinsite.server.membership;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import io.twinsite.node.placement.PlacementOrder;
+import java.util.Objects;
+import java.util.Map;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.placement.RecoveryPlanner;
@@ -21,7 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The endpoints that plan and force the recovery of partitions whose replicas are lost. They need no quorum. */
-record RecoveryRoutes(NodeServices services, ReplicaControl control) {
+record RecoveryRoutes(NodeServices services, MemberRegistry registry, ReplicaControl control) {
     List<Route> getRoutes() {
         return List.of(
                 new Route(
@@ -29,7 +32,7 @@ record RecoveryRoutes(NodeServices services, ReplicaControl control) {
                         ApiPaths.CLUSTER_RECOVERY,
                         Permission.READ,
                         _ -> ApiResponse.ofJson(describePlan(control.collectReplicas()))),
-                new Route(POST, ApiPaths.CLUSTER_RECOVERY, Permission.ADMINISTER, this::forceRecovery, "lost_nodes"));
+                new Route(POST, ApiPaths.CLUSTER_RECOVERY, Permission.ADMINISTER, this::forceRecovery, "lost_nodes", "single_copy"));
     }
 
     private ApiResponse forceRecovery(ApiRequest request) {
@@ -45,7 +48,13 @@ record RecoveryRoutes(NodeServices services, ReplicaControl control) {
                     "lost_nodes must name exactly the unreachable nodes: lost_nodes=%s, unreachable_nodes=%s"
                             .formatted(confirmedNodes, plan.lostNodes()));
         }
-        List<String> errors = control.executeOrders(RecoveryPlanner.planRecovery(replicas));
+        if (plan.countSingleCopies() > 0 && !request.parameters().getFlag("single_copy")) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "one disk would acknowledge writes; start a second node of the site, or set single_copy=true: partition_count="
+                            + plan.countSingleCopies());
+        }
+        List<String> errors = control.executeOrders(planOrders(replicas));
         if (!errors.isEmpty()) {
             throw new ApiException(
                     ProblemCode.AMBIGUOUS,
@@ -54,13 +63,19 @@ record RecoveryRoutes(NodeServices services, ReplicaControl control) {
         return ApiResponse.ofJson(plan);
     }
 
+    private List<PlacementOrder> planOrders(SiteReplicas replicas) {
+        Map<Integer, MemberTable.Entry> entries = registry.getSiteEntries();
+        return RecoveryPlanner.planRecovery(
+                replicas, node -> Objects.requireNonNull(entries.get(node)).member().rack());
+    }
+
     private RecoveryPlan describePlan(SiteReplicas replicas) {
         Site site = services.self().site();
         List<String> lostNodes = services.members().getNodeIds(site).stream()
                 .filter(node -> !replicas.getReportingNodes().contains(node.number()))
                 .map(NodeId::toString)
                 .toList();
-        List<RecoveryPlan.PartitionRecovery> partitions = RecoveryPlanner.planRecovery(replicas).stream()
+        List<RecoveryPlan.PartitionRecovery> partitions = planOrders(replicas).stream()
                 .map(order -> new RecoveryPlan.PartitionRecovery(
                         order.partition(),
                         new NodeId(site, order.node()).toString(),

@@ -1,5 +1,6 @@
 package io.twinsite.tools.cli;
 
+import io.twinsite.tools.ToolException;
 import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.RecoveryPlan;
@@ -34,6 +35,12 @@ final class RecoverCommand implements Runnable {
             description = "The site (default: each in turn).")
     private @Nullable String site;
 
+    @Option(
+            names = "--single-copy",
+            description =
+                    "If only one node of the site runs, acknowledge writes from its disk alone until another node starts.")
+    private boolean allowsSingleCopy;
+
     @Override
     public void run() {
         clusterOptions.visitSiteOrBoth(site, this::recoverSite);
@@ -47,10 +54,18 @@ final class RecoverCommand implements Runnable {
         }
         String lostNodes = String.join(",", plan.lostNodes());
         printConsequences(plan, lostNodes);
+        if (plan.countSingleCopies() > 0 && !allowsSingleCopy) {
+            throw new ToolException(
+                    "only one node of %s runs, so one disk failure would lose acknowledged writes. Start a second node, which may have an empty disk, and repeat the command; or accept that risk with --single-copy"
+                            .formatted(plan.site()));
+        }
         confirmation.confirmAction(
                 "Continue only if all unreachable nodes are stopped for good, not merely cut off. If they return, their copies of these partitions are discarded.");
-        RecoveryPlan executed = client.fetchJson(
-                ApiRequest.post(ApiPaths.CLUSTER_RECOVERY).setParameter("lost_nodes", lostNodes), RecoveryPlan.class);
+        var request = ApiRequest.post(ApiPaths.CLUSTER_RECOVERY).setParameter("lost_nodes", lostNodes);
+        if (allowsSingleCopy) {
+            request.setParameter("single_copy", true);
+        }
+        RecoveryPlan executed = client.fetchJson(request, RecoveryPlan.class);
         Placements.waitForPlacement(client, placement -> placement.leaderlessCount() == 0, SitePlacement::site);
         output.printResult(
                 executed,
@@ -75,12 +90,10 @@ final class RecoverCommand implements Runnable {
             Terminal.printDiagnostic("%d of them have no surviving data, and get all their documents from %s."
                     .formatted(emptyCount, peer));
         }
-        long singleCopyCount = plan.partitions().stream()
-                .filter(partition -> partition.survivorCount() == 1)
-                .count();
+        long singleCopyCount = plan.countSingleCopies();
         if (singleCopyCount > 0) {
             Terminal.printDiagnostic(
-                    "%d of them will acknowledge writes from a single copy until another node holds a replica."
+                    "%d of them would acknowledge writes from a single copy until another node holds a replica."
                             .formatted(singleCopyCount));
         }
     }
