@@ -101,7 +101,7 @@ async function restartClients(recorder, site) {
 async function recoverSite(recorder, site) {
   await recorder.stopClients(site);
   await recorder.cluster.waitForAlerts(/partition_blocked/);
-  await recorder.cluster.runCommand(`cluster recover --site ${site} --yes`);
+  await recorder.cluster.runCommand(`cluster recover --site ${site} --yes --single-copy`);
   await restartClients(recorder, site);
 }
 

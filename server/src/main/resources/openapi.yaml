@@ -485,6 +485,7 @@ paths:
       x-permission: administer
       parameters:
         - { name: lost_nodes, in: query, required: true, description: Exactly the unreachable nodes; comma-separated., schema: { type: string } }
+        - { name: single_copy, in: query, description: Lets a site's only running node acknowledge writes alone., schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The plan that was executed.

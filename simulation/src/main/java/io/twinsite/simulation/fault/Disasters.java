@@ -137,7 +137,7 @@ final class Disasters {
         if (replicas.getReportingNodes().isEmpty()) {
             return;
         }
-        for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas)) {
+        for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas, node -> "rack-" + node)) {
             recordDisaster();
             placement.executeOrder(site, order);
         }
