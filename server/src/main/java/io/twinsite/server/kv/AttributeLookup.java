@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 record AttributeLookup(List<PathSpec> specs, boolean includesBody, boolean accessDeleted) {
     private static final String VERSION_ATTRIBUTE = "_vv";
+    private static final String QUEUE_ATTRIBUTE = "$queued_writes";
 
     private record VersionAttribute(VersionJson version, VectorJson vector) {}
 
@@ -55,13 +56,15 @@ record AttributeLookup(List<PathSpec> specs, boolean includesBody, boolean acces
 
     KvFrame createResponse(ReplyFactory reply, Response.Found found) {
         boolean deleted = found.document().metadata().deleted();
-        if (deleted && !accessDeleted) {
+        // "Not found" in answer to the queue attribute therefore also means that nothing is queued.
+        boolean reportsQueue = found.queuedWriteCount() > 0 && specs.stream().anyMatch(AttributeLookup::isQueueSpec);
+        if (deleted && !accessDeleted && !reportsQueue) {
             return reply.createResponse(KvStatus.NOT_FOUND);
         }
         int status = deleted ? KvStatus.SUCCESS_DELETED : KvStatus.SUCCESS;
         var results = new ArrayList<PathResult>(specs.size());
         for (PathSpec spec : specs) {
-            PathResult result = evaluateSpec(spec, found.document());
+            PathResult result = evaluateSpec(spec, found);
             results.add(result);
             if (result.status() != KvStatus.SUCCESS) {
                 status = deleted ? KvStatus.MULTI_PATH_FAILURE_DELETED : KvStatus.MULTI_PATH_FAILURE;
@@ -74,27 +77,34 @@ record AttributeLookup(List<PathSpec> specs, boolean includesBody, boolean acces
         if (spec.operation() != PathSpec.GET && spec.operation() != PathSpec.EXISTS) {
             throw PathOptions.refuseSpec(spec);
         }
-        if (spec.path().startsWith("$")) {
+        if (spec.path().startsWith("$") && !isQueueSpec(spec)) {
             throw new RefusedException(
                     KvStatus.NOT_SUPPORTED, "virtual attribute is not supported: path=" + spec.path());
         }
     }
 
-    private static PathResult evaluateSpec(PathSpec spec, Document document) {
+    private static boolean isQueueSpec(PathSpec spec) {
+        return spec.path().equals(QUEUE_ATTRIBUTE);
+    }
+
+    private static PathResult evaluateSpec(PathSpec spec, Response.Found found) {
+        Document document = found.document();
         if (!spec.isAttribute()) {
             return new PathResult(KvStatus.SUCCESS, document.content().body());
         }
-        List<String> names;
-        try {
-            names = AttributePath.parse(spec.path());
-        } catch (MalformedDataException _) {
-            return PathResult.ofStatus(KvStatus.PATH_INVALID);
-        }
-        PathResult result = readPath(document, names);
+        PathResult result = isQueueSpec(spec)
+                ? new PathResult(KvStatus.SUCCESS, Long.toString(found.queuedWriteCount()).getBytes(UTF_8))
+                : readPath(document, spec.path());
         return spec.operation() == PathSpec.EXISTS ? PathResult.ofStatus(result.status()) : result;
     }
 
-    private static PathResult readPath(Document document, List<String> names) {
+    private static PathResult readPath(Document document, String path) {
+        List<String> names;
+        try {
+            names = AttributePath.parse(path);
+        } catch (MalformedDataException _) {
+            return PathResult.ofStatus(KvStatus.PATH_INVALID);
+        }
         String json = findAttribute(document, names.getFirst());
         if (json == null) {
             return PathResult.ofStatus(KvStatus.PATH_NOT_FOUND);

@@ -54,7 +54,7 @@ class RpcCodecTest {
         assertRoundTrip(
                 Response.class,
                 List.of(
-                        new Response.Found(document, true),
+                        new Response.Found(document, true, 3),
                         new Response.Written(VERSION, 5, VECTOR),
                         new Response.Queued(),
                         new Response.LockGranted(-2, document),

@@ -120,7 +120,7 @@ class KvIsolationTest {
             client.sendFrame(client.createGet());
         }
         for (int index = 0; index < requestCount; index++) {
-            backend.answerRequest(index, new Response.Found(document, false));
+            backend.answerRequest(index, new Response.Found(document, false, 0));
         }
         client.channel.runPendingTasks();
     }

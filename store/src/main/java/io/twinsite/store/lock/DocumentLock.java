@@ -58,6 +58,10 @@ final class DocumentLock {
         this.drainTask = new BatchTask(state, this::drainBatch);
     }
 
+    LockRecord getRecord() {
+        return lockRecord;
+    }
+
     boolean isLocked() {
         return lockRecord.isLocked();
     }

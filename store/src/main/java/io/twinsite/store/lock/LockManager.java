@@ -1,5 +1,6 @@
 package io.twinsite.store.lock;
 
+import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.store.api.ErrorCode;
@@ -46,11 +47,23 @@ public final class LockManager {
 
     /** Returns whether the document is locked in the committed state. */
     public boolean isLockCommitted(Key key) {
-        if (state.isRecordPending(Table.LOCKS, key.getBytes())) {
-            return LockRecord.readCommitted(state.getCommitted(), key).isLocked();
+        var lockRecord = findCommittedRecord(key);
+        return lockRecord != null && lockRecord.isLocked();
+    }
+
+    /** Answers a read that found {@code document} in the committed state, with the lock and queue of that state. */
+    public Response createReadResponse(Key key, @Nullable Document document) {
+        var lockRecord = findCommittedRecord(key);
+        long queueLength = lockRecord == null ? 0 : lockRecord.getQueueLength();
+        if (document != null) {
+            return new Response.Found(document, lockRecord != null && lockRecord.isLocked(), queueLength);
         }
-        var lock = locks.get(key);
-        return lock != null && lock.isLocked();
+        // "Not found" would hide the queue. A missing document has no lock, so its queue is already draining.
+        return queueLength == 0
+                ? Failures.ofNotFound(key)
+                : new Response.Failure(
+                        ErrorCode.OVERLOADED,
+                        "the document's queued writes are landing; retry: queued_write_count=" + queueLength);
     }
 
     public boolean isLockQueued(Key key) {
@@ -131,6 +144,14 @@ public final class LockManager {
     public void close() {
         locks.values().forEach(DocumentLock::close);
         locks.clear();
+    }
+
+    private @Nullable LockRecord findCommittedRecord(Key key) {
+        if (state.isRecordPending(Table.LOCKS, key.getBytes())) {
+            return LockRecord.readCommitted(state.getCommitted(), key);
+        }
+        var lock = locks.get(key);
+        return lock == null ? null : lock.getRecord();
     }
 
     private boolean isHeldBy(Key key, long token) {

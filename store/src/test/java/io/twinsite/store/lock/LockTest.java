@@ -58,6 +58,33 @@ class LockTest {
     }
 
     @Test
+    void countsQueuedWritesInEachReadAcrossFailover() {
+        assertThat(east.getDocument(KEY).queuedWriteCount()).isZero();
+
+        east.executeRequest(createPut(KEY, "first"));
+        east.executeRequest(createPut(KEY, "second"));
+        east.failOver(0);
+        assertThat(east.getDocument(KEY).queuedWriteCount()).isEqualTo(2);
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+        assertThat(east.getDocument(KEY).queuedWriteCount()).isZero();
+    }
+
+    @Test
+    void countsQueuedWriteUntilItsLandingCommits() {
+        east.executeRequest(createPut(KEY, "deferred"));
+        east.submitRequest(new Request.Unlock(KEY, token));
+
+        var read = east.submitRequest(new Request.Get(KEY, true));
+        east.confirmReads();
+
+        assertThat(read.getResponse()).isInstanceOfSatisfying(Response.Found.class, found -> {
+            assertThat(found.document().metadata().version()).isEqualTo(original.version());
+            assertThat(found.queuedWriteCount()).isOne();
+        });
+    }
+
+    @Test
     void refusesInvalidLockRequests() {
         assertThat(east.executeRequest(new Request.Lock(KEY, 30_001))
                         .getFailure()
