@@ -48,6 +48,23 @@ describe("Node.js SDK", () => {
     assert.deepEqual((await collection.get(key)).content, { dock: 2 });
   });
 
+  test("counts the writes that are queued behind a lock", async () => {
+    const { key } = await createDocument();
+    const lock = await collection.getAndLock(key, 30);
+    const readCount = async () =>
+      (await collection.lookupIn(key, [LookupInSpec.get("$queued_writes", ATTRIBUTE)])).content[0].value;
+
+    const deferredWrite = collection.upsert(key, { dock: 2 });
+    let countWhileLocked = 0;
+    for (let attempt = 0; attempt < 10_000 && countWhileLocked === 0; attempt++) {
+      countWhileLocked = await readCount();
+    }
+    await collection.unlock(key, lock.cas);
+    await deferredWrite;
+
+    assert.deepEqual([countWhileLocked, await readCount()], [1, 0]);
+  });
+
   test("releases a lock with the holder's write", async () => {
     const { key } = await createDocument();
     const lock = await collection.getAndLock(key, 30);

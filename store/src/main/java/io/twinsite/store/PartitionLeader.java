@@ -13,7 +13,6 @@ import io.twinsite.store.conflict.ConflictWriter;
 import io.twinsite.store.dictionary.BodyEncoder;
 import io.twinsite.store.dictionary.PartitionDictionaries;
 import io.twinsite.store.document.DocumentWriter;
-import io.twinsite.store.document.Failures;
 import io.twinsite.store.document.LocalWriter;
 import io.twinsite.store.document.PartitionClock;
 import io.twinsite.store.document.RequestValidator;
@@ -209,13 +208,12 @@ final class PartitionLeader {
         var document =
                 get.includeBody() ? documents.getDocument(get.key()) : documents.getDocumentWithoutBody(get.key());
         if (document == null) {
-            return Failures.ofNotFound(get.key());
+            return locks.createReadResponse(get.key(), null);
         }
         var stored = document.content();
         context.getAdmission().addReadBytes(stored.getSizeBytes());
         var content = state.getBodyDecoder().decodeContent(stored);
-        return new Response.Found(
-                new Document(get.key(), document.metadata(), content), locks.isLockCommitted(get.key()));
+        return locks.createReadResponse(get.key(), new Document(get.key(), document.metadata(), content));
     }
 
     // The random delay keeps the partitions of a node from all purging in the same turn.

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.couchbase.client.core.error.AmbiguousTimeoutException;
+import com.couchbase.client.java.kv.UpsertOptions;
+import java.time.Duration;
 import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.DocumentNotFoundException;
 import com.couchbase.client.core.error.ValueTooLargeException;
@@ -80,6 +83,22 @@ class JavaSdkAttributeIT {
                         "version", Map.of("timestamp", timestamp, "site", "east"),
                         "vector", Map.of("east", timestamp, "west", "0")));
         assertThat(result.exists(2)).isFalse();
+    }
+
+    @Test
+    void showsTimedOutWriteAsQueuedUntilItLands() {
+        var specs = List.<LookupInSpec>of(LookupInSpec.get("$queued_writes").xattr(), LookupInSpec.get(""));
+        var newBody = JsonObject.create().put("dock", 2);
+        long token = east.getAndLock(key, Duration.ofSeconds(30)).cas();
+
+        assertThatThrownBy(() -> east.upsert(key, newBody, UpsertOptions.upsertOptions().timeout(Duration.ofSeconds(1))))
+                .isInstanceOf(AmbiguousTimeoutException.class);
+
+        waitUntil("the write is queued", () -> east.lookupIn(key, specs).contentAs(0, Long.class) == 1);
+        assertThat(east.lookupIn(key, specs).contentAsObject(1)).isEqualTo(BODY);
+        east.unlock(key, token);
+        waitUntil("the queue is empty", () -> east.lookupIn(key, specs).contentAs(0, Long.class) == 0);
+        assertThat(east.lookupIn(key, specs).contentAsObject(1)).isEqualTo(newBody);
     }
 
     @Test

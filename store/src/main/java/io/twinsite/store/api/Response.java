@@ -6,8 +6,12 @@ import io.twinsite.model.VersionVector;
 
 /** The single answer to a request, delivered on the partition's shard thread. */
 public sealed interface Response {
-    /** A document or tombstone. Its body is empty unless the request included it; flags and attributes are present. */
-    record Found(Document document, boolean locked) implements Response {
+    /**
+     * A document or tombstone. Its body is empty unless the request included it; flags and attributes are present.
+     *
+     * @param queuedWriteCount the writes that are queued for the document, in the state from which it was read
+     */
+    record Found(Document document, boolean locked, long queuedWriteCount) implements Response {
         /** Returns the CAS to report to a client: the sentinel while the document is locked. */
         public long getVisibleCas() {
             return locked ? Condition.LOCK_SENTINEL : document.metadata().cas();
