@@ -11,7 +11,7 @@ public record ConflictExportLine(
     /**
      * Declares what the export holds and what it lacks.
      *
-     * @param complete false if a site was unreachable; {@code notes} then says which
+     * @param complete false if a site was unreachable or may have lost records; {@code notes} then says which
      */
     public record Summary(
             boolean complete,

@@ -71,17 +71,19 @@ final class ConflictRoutes {
                 query,
                 cursor.map(ConflictCursor::position).orElse(null),
                 parameters.getPositiveInt("limit", ConflictPage.DEFAULT_LIMIT, ConflictPage.MAX_LIMIT));
-        if (query.getSites().size() == 1 && !query.getNotes().isEmpty()) {
+        List<String> unreachableNotes = query.describeUnreachablePartitions();
+        if (query.getSites().size() == 1 && !unreachableNotes.isEmpty()) {
             throw new ApiException(
-                    ProblemCode.UNAVAILABLE, query.getNotes().getFirst() + "; scope=all returns the reachable records");
+                    ProblemCode.UNAVAILABLE, unreachableNotes.getFirst() + "; scope=all returns the reachable records");
         }
         var notes = new ArrayList<>(query.getNotes());
-        if (cursor.filter(ConflictCursor::hasGap).isPresent()) {
+        boolean hasEarlierGap = cursor.filter(ConflictCursor::hasGap).isPresent();
+        if (hasEarlierGap) {
             notes.add(ConflictCursor.GAP_NOTE);
         }
         return ApiResponse.ofJson(new ConflictPage(
                 page.conflicts().stream().map(JsonViews::toConflictJson).toList(),
-                page.nextCursor() == null ? null : new ConflictCursor(page.nextCursor(), !notes.isEmpty()).toString(),
+                page.nextCursor() == null ? null : new ConflictCursor(page.nextCursor(), hasEarlierGap || !unreachableNotes.isEmpty()).toString(),
                 notes));
     }
 

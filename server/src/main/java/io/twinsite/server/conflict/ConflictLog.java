@@ -159,6 +159,7 @@ public final class ConflictLog {
                         limitFunction.applyAsInt(ledPartitions)),
                 Policy.QUERY);
         query.recordMissingPartitions(batches);
+        batches.results().forEach(result -> query.recordLoss(site, result.lossMillis()));
         return batches.results();
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.server.conflict;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.server.gateway.Blocking;
@@ -35,7 +36,8 @@ final class NodeConflicts {
 
     record ListQuery(Selection selection, byte @Nullable [] cursor, int limit) {}
 
-    record ListResult(List<Integer> partitions, ConflictBatch batch) implements LeaderRouter.PartialResult {}
+    /** {@code lossMillis} is the latest {@link PartitionQueries#getConflictLogLossMillis} of the partitions. */
+    record ListResult(List<Integer> partitions, ConflictBatch batch, long lossMillis) implements LeaderRouter.PartialResult {}
 
     record FindResult(@Nullable ConflictRecord conflict) {}
 
@@ -51,11 +53,14 @@ final class NodeConflicts {
     ListResult listConflicts(ListQuery query) {
         List<Integer> partitions = query.selection().partitions();
         int readLimit = ConflictMerger.computeReadLimit(query.limit(), 1.0 / partitions.size());
-        var runs = replicas.queryLeaders(
-                partitions, (partition, queries) -> readRun(query, partition, queries, query.cursor(), readLimit));
+        var lossMillis = new LongAccumulator(Math::max, 0);
+        var runs = replicas.queryLeaders(partitions, (partition, queries) -> {
+            lossMillis.accumulate(queries.getConflictLogLossMillis());
+            return readRun(query, partition, queries, query.cursor(), readLimit);
+        });
         var batch =
                 ConflictMerger.mergeRuns(List.copyOf(runs.values()), query.limit(), Deadline.fromNow(MERGE_TIMEOUT));
-        return new ListResult(List.copyOf(runs.keySet()), batch);
+        return new ListResult(List.copyOf(runs.keySet()), batch, lossMillis.get());
     }
 
     FindResult findConflict(ConflictId id) {

@@ -1,5 +1,9 @@
 package io.twinsite.store.conflict;
 
+import io.twinsite.model.HybridClock;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.store.api.PartitionQueries;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
@@ -35,6 +39,19 @@ public final class ConflictReader {
 
     public List<PurgedRange> listPurgedRanges() {
         return PurgedRanges.decodeRanges(state.getTable(Table.PURGED_RANGES).getRecord(PurgedRanges.RECORD_KEY));
+    }
+
+    /** See {@link PartitionQueries#getConflictLogLossMillis}. */
+    public long getLossMillis() {
+        var header = state.getHeader();
+        if (header.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
+            return Long.MAX_VALUE;
+        }
+        long lossMillis = header.getValue(HeaderField.HISTORY_LOSS_MILLIS);
+        // A rebuild, or any recovery before cluster version 2, leaves only a new stream ID and raised verdict floors.
+        return lossMillis == 0 && header.getValue(HeaderField.OUTBOUND_STREAM_ID) != StreamOffer.INITIAL_STREAM_ID
+                ? HybridClock.toEpochMillis(header.getValue(HeaderField.INBOUND_VERDICT_FLOOR))
+                : lossMillis;
     }
 
     /** Returns up to {@code limit} records after {@code cursor}, with their content as it is stored. */

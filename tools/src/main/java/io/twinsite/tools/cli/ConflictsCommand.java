@@ -59,7 +59,7 @@ final class ConflictsCommand {
     @Command(
             name = "export",
             description =
-                    "Write losing writes as JSON Lines, ending with a summary of what is missing. Exits with 1 if a site is unreachable.")
+                    "Write losing writes as JSON Lines, ending with a summary of what is missing. Exits with 1 if records may be missing.")
     void exportConflicts(
             @Mixin ConflictFilterOptions filter,
             @Option(
