@@ -20,7 +20,8 @@ export const readConflicts = async (client, keyPrefix) => {
   let cursor = "";
   do {
     const page = await client.getJson(`/v1/conflicts?scope=all&key_prefix=${keyPrefix}&limit=500${cursor}`);
-    if (page.code || page.notes.length > 0) {
+    // The checks themselves decide which records a site that went backward may have lost.
+    if (page.code || page.notes.some((/** @type {string} */ note) => !/ detected before .* may be missing/.test(note))) {
       throw new Error(`conflict log is incomplete: keyPrefix=${keyPrefix}, cause=${page.detail ?? page.notes}`);
     }
     records.push(...page.conflicts);

@@ -127,7 +127,7 @@ final class ReplicaQueries implements PartitionQueries {
 
     @Override
     public long getConflictLogLossMillis() {
-        return state.getHeader().getValue(HeaderField.HISTORY_LOSS_MILLIS);
+        return conflicts.getLossMillis();
     }
 
     @Override

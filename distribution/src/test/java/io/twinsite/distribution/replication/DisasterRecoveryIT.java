@@ -41,6 +41,7 @@ class DisasterRecoveryIT {
         assertKeys("west", "forgotten", "from west");
         assertKeys("west", "shared", "from east");
         assertKeys("east", "new-a", "after the restore");
+        assertConflictLogIncomplete();
     }
 
     @Test
@@ -52,6 +53,7 @@ class DisasterRecoveryIT {
 
         CLUSTER.assertSitesIdentical();
         assertKeys("west", "survivor", "1");
+        assertConflictLogIncomplete();
         writeKeys("west", "survivor", "2");
         CLUSTER.waitForDocument("east", "survivor-0", "2");
 
@@ -121,6 +123,15 @@ class DisasterRecoveryIT {
                     .assertSuccess();
         }
         cluster.startNodes(WEST_NODES);
+    }
+
+    private static void assertConflictLogIncomplete() {
+        String expectedNote = "records that west detected before \\S+ may be missing";
+        CommandResult export = CLUSTER.runTwinsite("conflicts", "export").assertExitCode(1);
+        assertThat(export.stdout()).contains("\"complete\":false");
+        assertThat(export.stderr()).containsPattern(expectedNote).doesNotContain("east detected");
+        assertThat(CLUSTER.runTwinsite("conflicts", "list", "--site=west").assertSuccess().stdout())
+                .containsPattern(expectedNote);
     }
 
     private static void waitForFullRedundancy() {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One page of conflict records.
  *
  * @param nextCursor null on the last page; any other page may hold fewer than {@code limit} records
- * @param notes one message for each site whose records are missing because it is unreachable
+ * @param notes why records may be missing: a site is unreachable, or has lost part of its log
  */
 public record ConflictPage(
         List<ConflictJson> conflicts, @Nullable String nextCursor, List<String> notes) {

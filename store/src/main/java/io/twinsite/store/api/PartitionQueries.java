@@ -53,6 +53,9 @@ public interface PartitionQueries {
 
     PartitionStatus getStatus();
 
-    /** Returns the wall time at which the partition last found that it went backward and may have lost conflict records, or 0. */
+    /**
+     * Returns the wall time up to which conflict records may be lost because the partition went backward: 0 if it never
+     * did, and {@link Long#MAX_VALUE} while it has yet to learn that from the other site.
+     */
     long getConflictLogLossMillis();
 }

@@ -24,7 +24,7 @@ public final class ConflictPrinter {
             printLine(
                     page.notes().isEmpty()
                             ? "No conflict records match."
-                            : "No conflict records match at the reachable site.");
+                            : "No conflict records were found.");
         }
         page.notes().forEach(note -> printLine("Incomplete: " + note));
         if (page.nextCursor() != null) {
