@@ -30,6 +30,7 @@ final class KvSession {
             KvFeature.UNORDERED_EXECUTION,
             KvFeature.FRAMED_REQUESTS,
             KvFeature.SYNCHRONOUS_REPLICATION,
+            KvFeature.VIRTUAL_ATTRIBUTES,
             KvFeature.REVISION_PUSH,
             KvFeature.VERSION_VECTORS);
 
