@@ -15,6 +15,9 @@ public final class KvFeature {
     public static final int FRAMED_REQUESTS = 0x10;
     public static final int SYNCHRONOUS_REPLICATION = 0x11;
 
+    /** Without it, the Java SDK refuses to send a virtual attribute that it does not know. */
+    public static final int VIRTUAL_ATTRIBUTES = 0x15;
+
     /** The server pushes only the revision of the {@link ClusterMap} when it changes. */
     public static final int REVISION_PUSH = 0x1f;
 
