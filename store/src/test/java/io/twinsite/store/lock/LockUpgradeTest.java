@@ -1,0 +1,64 @@
+package io.twinsite.store.lock;
+
+import static io.twinsite.store.testing.Requests.createDelete;
+import static io.twinsite.store.testing.Requests.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.model.Site;
+import io.twinsite.store.api.Condition;
+import io.twinsite.store.api.ErrorCode;
+import io.twinsite.store.api.Request;
+import io.twinsite.store.testing.TestSite;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A lock and its queue outlive the activation of cluster version 2. */
+class LockUpgradeTest {
+    private static final Key KEY = Key.of("pallet-7");
+
+    private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V1);
+    private final TestSite east = new TestSite(Site.EAST, TestSite.SETTINGS, clusterVersion);
+    private long oldToken;
+
+    @BeforeEach
+    void lockDocument() {
+        east.putDocument(KEY, "original");
+        oldToken = east.lockDocument(KEY);
+    }
+
+    @Test
+    void acceptsHolderWriteWithNegativeTokenAndThenIssuesPositiveOne() {
+        east.executeRequest(createPut(KEY, "queued before"));
+        upgradeAndFailOver();
+        east.executeRequest(createPut(KEY, "queued after"));
+        east.failOver(0);
+
+        east.executeRequest(createPut(KEY, "scan", Condition.ofCas(oldToken)));
+
+        assertThat(oldToken).isNegative();
+        assertThat(east.getBody(KEY)).isEqualTo("scan");
+        assertThat(east.listConflicts()).hasSize(2);
+        assertThat(east.lockDocument(KEY)).isGreaterThanOrEqualTo(Limits.MIN_LOCK_TOKEN);
+        assertThat(east.executeRequest(createPut(KEY, "stale", Condition.ofCas(oldToken))).getErrorCode())
+                .isEqualTo(ErrorCode.CAS_MISMATCH);
+    }
+
+    @Test
+    void queuesInsertBehindDeleteThatWasQueuedBeforeTheUpgrade() {
+        east.executeRequest(createDelete(KEY, Condition.EXISTS));
+        upgradeAndFailOver();
+
+        east.executeRequest(createPut(KEY, "inserted", Condition.ABSENT));
+        east.executeRequest(new Request.Unlock(KEY, oldToken));
+
+        assertThat(east.getBody(KEY)).isEqualTo("inserted");
+    }
+
+    private void upgradeAndFailOver() {
+        clusterVersion.activateVersion(ClusterVersion.V2);
+        east.failOver(0);
+    }
+}
