@@ -4,6 +4,8 @@ import static com.couchbase.client.java.kv.ReplaceOptions.replaceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.couchbase.client.core.error.TimeoutException;
+import com.couchbase.client.java.view.DesignDocumentNamespace;
 import com.couchbase.client.core.error.CasMismatchException;
 import com.couchbase.client.core.error.CouchbaseException;
 import com.couchbase.client.core.error.DocumentExistsException;
@@ -127,5 +129,25 @@ class ApplicationCompatibilityIT {
                 () -> collections.createCollection("_default", "other"),
                 () -> collections.dropScope("other"));
         assertThat(calls).allSatisfy(call -> assertThrows(CouchbaseException.class, call));
+    }
+
+    @Test
+    @SuppressWarnings("deprecation") // Applications still call the view manager.
+    void refusesManagementCallsOfOtherServicesWithoutTimeout() {
+        var bucket = connection.bucket(ClusterFile.BUCKET);
+
+        List<Executable> calls = List.of(
+                () -> connection.queryIndexes().getAllIndexes(ClusterFile.BUCKET),
+                () -> connection.queryIndexes().createPrimaryIndex(ClusterFile.BUCKET),
+                () -> east.queryIndexes().getAllIndexes(),
+                () -> connection.searchIndexes().getAllIndexes(),
+                () -> connection.analyticsIndexes().getAllDatasets(),
+                () -> connection.eventingFunctions().getAllFunctions(),
+                () -> bucket.viewIndexes().getAllDesignDocuments(DesignDocumentNamespace.PRODUCTION),
+                () -> bucket.viewIndexes().getDesignDocument("other", DesignDocumentNamespace.PRODUCTION));
+
+        assertThat(calls)
+                .allSatisfy(call -> assertThat(assertThrows(CouchbaseException.class, call))
+                        .isNotInstanceOf(TimeoutException.class));
     }
 }

@@ -41,6 +41,7 @@ public final class TestSite {
     private final FakeLog log = new FakeLog();
     private Replica leader;
     private Replica follower;
+    private final ClusterVersion clusterVersion;
     private boolean isTimeConfirmed;
 
     private final class Replica implements SiteTime {
@@ -61,7 +62,7 @@ public final class TestSite {
                     settings,
                     engine.getShard(0),
                     new DictionaryRegistry(COMPRESSION, Runnable::run),
-                    ClusterVersion.createLatest(),
+                    clusterVersion,
                     unused -> {});
             context.setSiteTime(this);
             partition = new Partition(0, context, log);
@@ -95,6 +96,11 @@ public final class TestSite {
     }
 
     public TestSite(Site site, StoreSettings settings) {
+        this(site, settings, ClusterVersion.createLatest());
+    }
+
+    public TestSite(Site site, StoreSettings settings, ClusterVersion clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.site = site;
         this.settings = settings;
         leader = new Replica(rebootClock(new FakeClock()), createEngine());
