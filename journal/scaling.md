@@ -208,16 +208,34 @@ The run at 6cb136f also cut the power of `east-2`, with a worst p99 of 0.3 s.
 
 Of the 336 late writes after the power loss of `east`, 292 were replicated. Another 30 were local and took 10 to 13 s, which
 matches the extension of their locks. The last 14 were local, were sent in the first 2 s in which the nodes accepted
-requests, and took 14 to 34 s; they seem to have landed behind the *next* lock. Our guess, unconfirmed: each waited for a cold
-read on a node that did not lead yet, while the lock went to the node that did. `bench` times a write from when it was sent.
+requests, and took 14 to 34 s; they landed behind the *next* lock, as far as we can infer. That run logged no grants or
+deferrals, and the delay has not been reproduced, so what follows comes from reading 6cb136f and from the 14 durations.
+
+| Candidate | Finding |
+|---|---|
+| The earlier lock's extension | It explains 10 to 13 s, not 34 s, and would not select the writes of the first 2 s |
+| A slow drain | It would have delayed the other writes of those queues too |
+| Redirects and retries | `bench` restarts a write's timer at each attempt, so the delay lies within one attempt |
+| A later lock overtook the write | Fits. A lock is held for up to 30 s, so 34 s means that the write waited about 4 s before the grant |
+
+`bench` assumes that a write reaches the partition before any lock request that was sent later. That holds on one
+connection only. After the power loss a client still had the old map, so it sent the write to the preferred leader. At
+6cb136f that node first loaded the document, and only then checked whether it led; with a cold cache and a replay on the
+same disk, up to 4,096 such loads could be waiting. Meanwhile the client learned of the elected leader, and its holder took the next
+lock there. Leadership then returned to the preferred node, which did not yet wait for the end of its replay. So the write
+was not redirected, which would have restarted its timer, but queued behind the new lock.
+
+If so, the queue kept P4, counted from the write's arrival at the leader, and the fault was the wait before it. Both
+conditions are gone: a node that does not lead refuses without a load (5b81496), and a replaying node takes over no
+leadership (37ff2c5). A write can still wait in the socket of a stalled node that later leads.
 
 ## Left open
 
 - Overload of one shard does not end while clients retry; see above. To try: a refusal without JSON, and reading no more
   from a connection whose shard is full. The limit on a catch-up's read-back rate (49f1603) and the longer backoff in the
   tools (e07df0c) have run on separate machines only with 2 x 3 nodes, where the overload ended once the node had returned.
-- The 14 local writes that landed 14 to 34 s late after a site's power loss are unexplained. [lock-deadline.md](lock-deadline.md)
-  has two possible causes.
+- The cause of the 14 local writes that landed 14 to 34 s late after a site's power loss is inferred, not reproduced. That
+  fault has not been repeated on separate machines.
 - Full collections of 327 and 556 ms occurred at 78,000 on 2 x 3 nodes; the second moved about 180 leaderships.
 - Under that overload, nodes had full collections of 150 to 730 ms, beside an election timeout of 500 ms.
 - 48 nodes have not been saturated, or measured with a fixed client heap.
