@@ -1,5 +1,6 @@
 package io.twinsite.server.api;
 
+import io.twinsite.model.ClusterVersion;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ConflictRecord;
@@ -31,11 +32,13 @@ final class RestoreRoutes {
     private final Site localSite;
     private final DocumentGateway documents;
     private final ConflictLog conflictLog;
+    private final ClusterVersion clusterVersion;
 
-    RestoreRoutes(Site localSite, DocumentGateway documents, ConflictLog conflictLog) {
+    RestoreRoutes(Site localSite, DocumentGateway documents, ConflictLog conflictLog, ClusterVersion clusterVersion) {
         this.localSite = localSite;
         this.documents = documents;
         this.conflictLog = conflictLog;
+        this.clusterVersion = clusterVersion;
     }
 
     List<Route> getRoutes() {
@@ -67,10 +70,10 @@ final class RestoreRoutes {
                     "the loser is a delete, and the document is already deleted: key=" + id.key());
         }
         var write = liveDocument == null
-                ? new Request.Write(id.key(), createUpdate(conflict, Attributes.EMPTY), Condition.ABSENT)
+                ? new Request.Write(id.key(), createUpdate(conflict, Content.ofRaw(Content.JSON_FLAGS, new byte[0])), Condition.ABSENT)
                 : new Request.Write(
                         id.key(),
-                        createUpdate(conflict, liveDocument.content().userAttributes()),
+                        createUpdate(conflict, liveDocument.content()),
                         Condition.ofCas(liveDocument.metadata().cas()));
         return StoreResponses.toWriteResponse(documents.executeRequest(write), true);
     }
@@ -92,7 +95,7 @@ final class RestoreRoutes {
         }
     }
 
-    private static Update createUpdate(ConflictRecord conflict, Attributes currentAttributes) {
+    private Update createUpdate(ConflictRecord conflict, Content currentContent) {
         if (conflict.loserDeleted()) {
             return new Update.Delete();
         }
@@ -101,11 +104,20 @@ final class RestoreRoutes {
             return new Update.Put(content.flags(), content.body());
         }
         var edits = new ArrayList<AttributeEdit>();
-        currentAttributes.toMap().keySet().forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
+        currentContent.userAttributes().toMap().keySet().forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
         content.userAttributes()
                 .toMap()
                 .forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));
-        return new Update.Edit(edits, content.body());
+        if (content.flags() == currentContent.flags()) {
+            return new Update.Edit(edits, content.body());
+        }
+        if (!clusterVersion.isActive(ClusterVersion.V2)) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "a loser with attributes and other flags can be restored once every node is upgraded: flags=%d, current_flags=%d"
+                            .formatted(content.flags(), currentContent.flags()));
+        }
+        return new Update.Edit(edits, content.body(), false, content.flags());
     }
 
     private static String quoteName(String name) {

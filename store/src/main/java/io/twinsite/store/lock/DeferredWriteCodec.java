@@ -1,5 +1,6 @@
 package io.twinsite.store.lock;
 
+import org.jspecify.annotations.Nullable;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
@@ -18,6 +19,7 @@ final class DeferredWriteCodec {
     private static final int LOCAL_PUT = 2;
     private static final int LOCAL_DELETE = 3;
     private static final int LOCAL_EDIT = 4;
+    private static final int LOCAL_EDIT_WITH_FLAGS = 5;
 
     // An element's index is its code in the disk format.
     private static final List<Condition.Kind> CONDITION_KINDS =
@@ -64,7 +66,8 @@ final class DeferredWriteCodec {
         Update update = switch (code) {
             case LOCAL_PUT -> new Update.Put(reader.readInt(), reader.readBytes());
             case LOCAL_DELETE -> new Update.Delete();
-            case LOCAL_EDIT -> readEdit(reader);
+            case LOCAL_EDIT -> readEdit(reader, null);
+            case LOCAL_EDIT_WITH_FLAGS -> readEdit(reader, reader.readInt());
             default -> throw new MalformedDataException("unknown deferred write: code=" + code);
         };
         var condition = new Condition(readCode(reader, CONDITION_KINDS), reader.readVarLong());
@@ -84,7 +87,12 @@ final class DeferredWriteCodec {
     }
 
     private static void writeEdit(Update.Edit update, ByteWriter writer) {
-        writer.writeByte(LOCAL_EDIT);
+        if (update.flags() == null) {
+            writer.writeByte(LOCAL_EDIT);
+        } else {
+            writer.writeByte(LOCAL_EDIT_WITH_FLAGS);
+            writer.writeInt(update.flags());
+        }
         writer.writeVarLong(update.edits().size());
         for (var edit : update.edits()) {
             writer.writeByte(OPERATIONS.indexOf(edit.operation()));
@@ -109,7 +117,7 @@ final class DeferredWriteCodec {
         return valuesByCode.get(code);
     }
 
-    private static Update.Edit readEdit(ByteReader reader) {
+    private static Update.Edit readEdit(ByteReader reader, @Nullable Integer flags) {
         var edits = new ArrayList<AttributeEdit>();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             edits.add(new AttributeEdit(
@@ -119,6 +127,6 @@ final class DeferredWriteCodec {
                     reader.readBoolean(),
                     reader.readBoolean()));
         }
-        return new Update.Edit(edits, reader.readBoolean() ? reader.readBytes() : null, reader.readBoolean());
+        return new Update.Edit(edits, reader.readBoolean() ? reader.readBytes() : null, reader.readBoolean(), flags);
     }
 }

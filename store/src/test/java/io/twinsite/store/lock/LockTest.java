@@ -6,6 +6,7 @@ import static io.twinsite.store.testing.Requests.createImport;
 import static io.twinsite.store.testing.Requests.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.store.api.Update;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
@@ -82,6 +83,16 @@ class LockTest {
             assertThat(found.document().metadata().version()).isEqualTo(original.version());
             assertThat(found.queuedWriteCount()).isOne();
         });
+    }
+
+    @Test
+    void landsDeferredEditWithItsFlags() {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("note", "1")), new byte[] {1}, false, 7);
+        east.executeRequest(new Request.Write(KEY, edit, Condition.ofCas(original.cas())));
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        assertThat(east.getDocument(KEY).document().content().flags()).isEqualTo(7);
     }
 
     @Test
