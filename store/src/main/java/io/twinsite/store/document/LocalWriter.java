@@ -1,5 +1,6 @@
 package io.twinsite.store.document;
 
+import java.util.Objects;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
@@ -156,7 +157,7 @@ public final class LocalWriter {
         editor.applyEdits(edit.edits());
         var content = body == null
                 ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
-                : bodyEncoder.encodeContent(base.flags(), body, editor.getUserAttributes());
+                : bodyEncoder.encodeContent(Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
     }
 
