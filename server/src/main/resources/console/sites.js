@@ -18,17 +18,23 @@ function createStatistics(valuesByLabel) {
 }
 
 /** @param {NodeStatus} node */
+function createNodeState(node) {
+  if (node.integrity && node.integrity.damaged_record_count + node.integrity.damaged_replica_count > 0) {
+    return createElement("span", "error", "damaged");
+  }
+  return node.recovering_replica_count > 0
+    ? createElement("span", "warning", "recovering")
+    : createElement("span", "ok", "up");
+}
+
+/** @param {NodeStatus} node */
 function createNodeRow(node) {
   if (!node.reachable) {
     return createRow("td", [node.name, createElement("span", "error", "unreachable"), "", "", ""]);
   }
-  const state =
-    node.recovering_replica_count > 0
-      ? createElement("span", "warning", "recovering")
-      : createElement("span", "ok", "up");
   return createRow("td", [
     node.name,
-    state,
+    createNodeState(node),
     String(node.leader_count),
     formatBytes(node.disk_free_bytes),
     formatDuration(node.uptime_millis),
@@ -67,9 +73,15 @@ function createSiteCard(site) {
   return createElement("section", "card", header, statistics, createElement("div", "scroll-area", table));
 }
 
-/** @param {number | null} seconds */
-function formatEstimate(seconds) {
-  return seconds === null ? "–" : formatDuration(seconds * 1000);
+/**
+ * @param {ReplicationSummary} stream
+ * @param {number | null} seconds
+ */
+function formatEstimate(stream, seconds) {
+  if (seconds === null) {
+    return stream.complete ? "–" : "unknown";
+  }
+  return formatDuration(seconds * 1000);
 }
 
 /**
@@ -87,8 +99,8 @@ function createStreamSummary(source, target) {
   const statistics = createStatistics({
     Lag: formatFigure(source, stream.lag_millis, formatDuration),
     Backlog: formatFigure(source, stream.backlog_count),
-    "Drains in": stream.drain_seconds === 0 ? "caught up" : formatEstimate(stream.drain_seconds),
-    "Disk budget in": formatEstimate(stream.disk_budget_seconds),
+    "Drains in": stream.drain_seconds === 0 ? "caught up" : formatEstimate(stream, stream.drain_seconds),
+    "Disk budget in": formatEstimate(stream, stream.disk_budget_seconds),
   });
   return source.reachable ? [header, statistics] : [header];
 }

@@ -1,6 +1,5 @@
 package io.twinsite.tools.report;
 
-import static io.twinsite.tools.terminal.Quantities.formatBitRate;
 import static io.twinsite.tools.terminal.Quantities.formatBytes;
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 import static io.twinsite.tools.terminal.Quantities.formatDuration;
@@ -28,7 +27,7 @@ public final class StatusPrinter {
     /** A stream whose lag exceeds this gets its estimates and worst partitions shown. */
     private static final long NOTABLE_LAG_MILLIS = 1000;
 
-    private static final String UNKNOWN = "unknown";
+    static final String UNKNOWN = "unknown";
 
     private StatusPrinter() {}
 
@@ -44,6 +43,7 @@ public final class StatusPrinter {
         reachableSites.forEach(StatusPrinter::printEstimates);
         printWorstPartitions(reachableSites);
         printNodes(status.sites());
+        DamagePrinter.printDamage(reachableSites);
     }
 
     private static void printSites(List<SiteStatus> sites) {
@@ -85,7 +85,7 @@ public final class StatusPrinter {
                             site,
                             stream.backlogCount(),
                             count -> "%s (%s)".formatted(formatCount(count), formatBytes(stream.backlogBytes()))),
-                    formatBitRate(stream.linkBytesPerSecond()),
+                    formatFigure(site, Math.round(stream.linkBytesPerSecond()), Quantities::formatBitRate),
                     stream.clockSkewMillis() == null ? UNKNOWN : formatMillis(stream.clockSkewMillis()));
         }
         printSection(table);
@@ -170,7 +170,7 @@ public final class StatusPrinter {
         return value == 0 ? UNKNOWN : ">= " + formatter.apply(value);
     }
 
-    private static void printSection(Table table) {
+    static void printSection(Table table) {
         printLine("");
         table.print();
     }
