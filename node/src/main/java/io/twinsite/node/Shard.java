@@ -68,7 +68,8 @@ public final class Shard implements AutoCloseable {
         Site site = settings.self().site();
         ShardTransport transport = environment.transport();
         partitions = new Partition[settings.partitionCount()];
-        announcer = new LeaderAnnouncer(settings.self(), clock, transport, environment.leaders(), environment.clusterVersion());
+        announcer = new LeaderAnnouncer(
+                settings.self(), clock, transport, environment.leaders(), environment.clusterVersion());
         siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
         clockExchange = new ClockExchange(settings.self(), siteClock, announcer, environment);
         replicator = new Replicator(

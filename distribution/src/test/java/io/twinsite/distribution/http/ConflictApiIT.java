@@ -6,9 +6,9 @@ import static io.twinsite.distribution.http.ApiAssertions.fetchLines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictJson;
@@ -84,7 +84,8 @@ class ConflictApiIT {
 
     @Test
     void restoreRecreatesDeletedDocumentWithItsAttributes() {
-        west.fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "annotated").setBody("{}").setHeader(ApiHeaders.DOCUMENT_FLAGS, "7"));
+        west.fetchBytes(
+                ApiRequest.put(ApiPaths.DOCUMENT, "annotated").setBody("{}").setHeader(ApiHeaders.DOCUMENT_FLAGS, "7"));
         CLUSTER.waitForDocument("east", "annotated", "{}");
         CLUSTER.getLink().cutLink();
         east.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "annotated", "note").setBody("1"));
@@ -99,7 +100,9 @@ class ConflictApiIT {
         MetadataJson metadata = west.fetchJson(ApiRequest.get(ApiPaths.METADATA, "annotated"), MetadataJson.class);
         assertThat(metadata.deleted()).isFalse();
         assertThat(metadata.attributes()).containsOnlyKeys("note");
-        assertThat(west.sendRequest(ApiRequest.get(ApiPaths.DOCUMENT, "annotated")).headers().firstValue(ApiHeaders.DOCUMENT_FLAGS))
+        assertThat(west.sendRequest(ApiRequest.get(ApiPaths.DOCUMENT, "annotated"))
+                        .headers()
+                        .firstValue(ApiHeaders.DOCUMENT_FLAGS))
                 .hasValue("7");
     }
 

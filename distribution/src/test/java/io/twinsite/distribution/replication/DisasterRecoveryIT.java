@@ -130,7 +130,9 @@ class DisasterRecoveryIT {
         CommandResult export = CLUSTER.runTwinsite("conflicts", "export").assertExitCode(1);
         assertThat(export.stdout()).contains("\"complete\":false");
         assertThat(export.stderr()).containsPattern(expectedNote).doesNotContain("east detected");
-        assertThat(CLUSTER.runTwinsite("conflicts", "list", "--site=west").assertSuccess().stdout())
+        assertThat(CLUSTER.runTwinsite("conflicts", "list", "--site=west")
+                        .assertSuccess()
+                        .stdout())
                 .containsPattern(expectedNote);
     }
 

@@ -4,16 +4,16 @@ import static com.couchbase.client.java.kv.ReplaceOptions.replaceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import com.couchbase.client.core.error.TimeoutException;
-import com.couchbase.client.java.view.DesignDocumentNamespace;
 import com.couchbase.client.core.error.CasMismatchException;
 import com.couchbase.client.core.error.CouchbaseException;
 import com.couchbase.client.core.error.DocumentExistsException;
+import com.couchbase.client.core.error.TimeoutException;
 import com.couchbase.client.java.Cluster;
 import com.couchbase.client.java.Collection;
 import com.couchbase.client.java.manager.bucket.BucketSettings;
 import com.couchbase.client.java.manager.user.Group;
 import com.couchbase.client.java.manager.user.User;
+import com.couchbase.client.java.view.DesignDocumentNamespace;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.ClusterFile;

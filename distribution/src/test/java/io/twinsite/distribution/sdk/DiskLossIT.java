@@ -3,12 +3,12 @@ package io.twinsite.distribution.sdk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.protocol.http.ApiPaths;
-import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.distribution.fixture.CommandResult;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.tools.Polling;
+import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.report.Placements;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -71,10 +71,14 @@ class DiskLossIT {
         assertThat(unconfirmed.exitCode()).isNotZero();
         assertThat(unconfirmed.stderr())
                 .contains("16 partitions of west cannot serve without west-1,west-2", "will be lost", "single copy");
-        assertThat(CLUSTER.runTwinsite("cluster", "recover", "--yes").assertExitCode(1).stderr())
+        assertThat(CLUSTER.runTwinsite("cluster", "recover", "--yes")
+                        .assertExitCode(1)
+                        .stderr())
                 .contains("--single-copy");
         var request = ApiRequest.post(ApiPaths.CLUSTER_RECOVERY).setParameter("lost_nodes", "west-1,west-2");
-        assertThat(CLUSTER.getClient("west").sendRequest(request).body()).asString(UTF_8).contains("single_copy=true");
+        assertThat(CLUSTER.getClient("west").sendRequest(request).body())
+                .asString(UTF_8)
+                .contains("single_copy=true");
         assertThat(Placements.readPlacement(CLUSTER.getClient("west")).leaderlessCount())
                 .isEqualTo(16);
         CLUSTER.runTwinsite("cluster", "recover", "--yes", "--single-copy").assertSuccess();

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.couchbase.client.core.error.AmbiguousTimeoutException;
-import com.couchbase.client.java.kv.UpsertOptions;
-import java.time.Duration;
 import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.DocumentNotFoundException;
 import com.couchbase.client.core.error.ValueTooLargeException;
@@ -24,12 +22,14 @@ import com.couchbase.client.java.kv.LookupInSpec;
 import com.couchbase.client.java.kv.MutateInMacro;
 import com.couchbase.client.java.kv.MutateInSpec;
 import com.couchbase.client.java.kv.StoreSemantics;
+import com.couchbase.client.java.kv.UpsertOptions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.api.ApiRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -91,7 +91,8 @@ class JavaSdkAttributeIT {
         var newBody = JsonObject.create().put("dock", 2);
         long token = east.getAndLock(key, Duration.ofSeconds(30)).cas();
 
-        assertThatThrownBy(() -> east.upsert(key, newBody, UpsertOptions.upsertOptions().timeout(Duration.ofSeconds(1))))
+        assertThatThrownBy(() ->
+                        east.upsert(key, newBody, UpsertOptions.upsertOptions().timeout(Duration.ofSeconds(1))))
                 .isInstanceOf(AmbiguousTimeoutException.class);
 
         waitUntil("the write is queued", () -> east.lookupIn(key, specs).contentAs(0, Long.class) == 1);

@@ -86,8 +86,7 @@ class MapRevisionIT {
     }
 
     private static void waitForNewerMap(Collection collection, TopologyRevision oldRevision) {
-        Conditions.waitUntilAsserted(
-                () -> assertThat(getRevision(collection)).isGreaterThan(oldRevision));
+        Conditions.waitUntilAsserted(() -> assertThat(getRevision(collection)).isGreaterThan(oldRevision));
     }
 
     private static TopologyRevision getRevision(Collection collection) {

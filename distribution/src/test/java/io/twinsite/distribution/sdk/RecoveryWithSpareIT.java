@@ -36,11 +36,15 @@ class RecoveryWithSpareIT {
 
         Conditions.waitUntilAsserted(() -> {
             CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes").assertSuccess();
-            assertThat(Placements.readPlacement(CLUSTER.getClient("west")).leaderlessCount()).isZero();
+            assertThat(Placements.readPlacement(CLUSTER.getClient("west")).leaderlessCount())
+                    .isZero();
         });
 
         for (String name : List.of("west-3", "west-4")) {
-            assertThat(Placements.readPlacement(CLUSTER.getClient("west")).findNode(name).orElseThrow().replicaCount())
+            assertThat(Placements.readPlacement(CLUSTER.getClient("west"))
+                            .findNode(name)
+                            .orElseThrow()
+                            .replicaCount())
                     .isEqualTo(16);
         }
         try (var writers = new CheckedWriters(collection)) {

@@ -1,9 +1,9 @@
 package io.twinsite.server.kv;
 
-import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.kv.ClusterMap;

@@ -1,14 +1,14 @@
 package io.twinsite.node.placement;
 
-import java.util.function.IntFunction;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Plans the forced recovery of the partitions that wait for a node which did not report, or for data that no node has. */

@@ -1,13 +1,13 @@
 package io.twinsite.node.routing;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.node.FrameKind;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.ShardTransport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +44,12 @@ public final class LeaderAnnouncer {
     /** The time for which this shard has run, by which the claims to its partitions age. */
     private long runningNanos;
 
-    public LeaderAnnouncer(NodeId self, NodeClock clock, ShardTransport transport, LeaderDirectory directory, ClusterVersion clusterVersion) {
+    public LeaderAnnouncer(
+            NodeId self,
+            NodeClock clock,
+            ShardTransport transport,
+            LeaderDirectory directory,
+            ClusterVersion clusterVersion) {
         this.self = self;
         this.clock = clock;
         this.transport = transport;
@@ -91,14 +96,16 @@ public final class LeaderAnnouncer {
     }
 
     public void sendAnnouncement(NodeId peer) {
-        transport.sendFrame(peer, FrameKind.ANNOUNCEMENT, createAnnouncement(peer).encode());
+        transport.sendFrame(
+                peer, FrameKind.ANNOUNCEMENT, createAnnouncement(peer).encode());
     }
 
     public void tick() {
         if (clusterVersion.isActive(ClusterVersion.V2) && !directory.areEpochsEnabled()) {
             directory.enableEpochs();
         }
-        // Clients prefer a new epoch to any other map, so a node that has just started or is isolated must not start one.
+        // Clients prefer a new epoch to any other map, so a node that has just started or is isolated must not start
+        // one.
         if (directory.isComplete()) {
             isBroadcastDue |= directory.startEpochIfDue(clock);
         }
@@ -123,7 +130,8 @@ public final class LeaderAnnouncer {
     }
 
     private boolean hasContactedMajority() {
-        long localPeerCount = peers.stream().filter(peer -> peer.site() == self.site()).count();
+        long localPeerCount =
+                peers.stream().filter(peer -> peer.site() == self.site()).count();
         return 2L * contactedLocalNodes.size() >= localPeerCount;
     }
 

@@ -1,14 +1,14 @@
 package io.twinsite.node.routing;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.twinsite.model.NodeClock;
-import io.twinsite.node.NodeId;
 import io.twinsite.model.MapRevision;
+import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
+import io.twinsite.node.NodeId;
 import io.twinsite.raft.RecoveryEpochs;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**

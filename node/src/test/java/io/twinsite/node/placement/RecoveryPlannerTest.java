@@ -2,15 +2,15 @@ package io.twinsite.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.regex.Pattern;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RecoveryPlannerTest {
     private static final Membership MEMBERSHIP = Membership.ofVoters(List.of(1, 2, 3), 0);
@@ -74,11 +74,19 @@ final class RecoveryPlannerTest {
 
         assertThat(RecoveryPlanner.planRecovery(new SiteReplicas(1, statusesByNode), node -> "rack-" + node % 3))
                 .containsExactly(new PlacementOrder(
-                        PlacementOrder.Action.FORCE_RECOVERY, 0, 3, Membership.ofVoters(parseNodes(expectedVoters), 0), 0));
+                        PlacementOrder.Action.FORCE_RECOVERY,
+                        0,
+                        3,
+                        Membership.ofVoters(parseNodes(expectedVoters), 0),
+                        0));
     }
 
     private static List<Integer> parseNodes(String nodes) {
-        return Pattern.compile("\\d+").matcher(nodes).results().map(match -> Integer.valueOf(match.group())).toList();
+        return Pattern.compile("\\d+")
+                .matcher(nodes)
+                .results()
+                .map(match -> Integer.valueOf(match.group()))
+                .toList();
     }
 
     /** Takes the statuses of nodes 1, 2 and so on. */

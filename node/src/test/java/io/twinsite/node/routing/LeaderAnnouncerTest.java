@@ -16,7 +16,8 @@ final class LeaderAnnouncerTest implements NodeClock {
     private static final NodeId PEER = new NodeId(Site.EAST, 2);
 
     private final LeaderDirectory directory = new LeaderDirectory(Site.EAST, 1);
-    private final LeaderAnnouncer announcer = new LeaderAnnouncer(SELF, this, (_, _, _, _) -> {}, directory, new ClusterVersion(ClusterVersion.V1));
+    private final LeaderAnnouncer announcer =
+            new LeaderAnnouncer(SELF, this, (_, _, _, _) -> {}, directory, new ClusterVersion(ClusterVersion.V1));
     private long nowNanos;
 
     @Override

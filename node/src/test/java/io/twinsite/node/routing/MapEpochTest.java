@@ -49,7 +49,9 @@ final class MapEpochTest implements NodeClock {
         MEMBERS.forEach(this::startNode);
         electLeader(EAST_1, 9);
         assertThat(getAgreedRevision()).isEqualTo(new MapRevision(MapRevision.FIRST_EPOCH, 9));
-        assertThat(crossSiteAnnouncements).isNotEmpty().allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
+        assertThat(crossSiteAnnouncements)
+                .isNotEmpty()
+                .allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
 
         clusterVersion.activateVersion(ClusterVersion.V2);
         advanceSeconds(3);
@@ -65,7 +67,9 @@ final class MapEpochTest implements NodeClock {
         electLeader(EAST_1, 1);
 
         assertThat(getAgreedRevision().epoch()).isGreaterThan(MapRevision.FIRST_EPOCH);
-        assertThat(crossSiteAnnouncements).isNotEmpty().allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
+        assertThat(crossSiteAnnouncements)
+                .isNotEmpty()
+                .allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
     }
 
     @Test
@@ -136,7 +140,8 @@ final class MapEpochTest implements NodeClock {
     @Test
     void startsNoEpochOnNodeThatIsIsolatedFromItsSite() {
         MapRevision expectedRevision = startCluster();
-        isConnected = (sender, receiver) -> sender.site() != receiver.site() || !List.of(sender, receiver).contains(EAST_3);
+        isConnected = (sender, receiver) ->
+                sender.site() != receiver.site() || !List.of(sender, receiver).contains(EAST_3);
 
         startNode(EAST_3);
         advanceSeconds(30);

@@ -6,7 +6,9 @@ import java.util.List;
 public record RecoveryPlan(String site, List<String> lostNodes, List<PartitionRecovery> partitions) {
     /** Returns the number of partitions that would acknowledge writes from one disk. */
     public long countSingleCopies() {
-        return partitions.stream().filter(partition -> partition.survivorCount() == 1).count();
+        return partitions.stream()
+                .filter(partition -> partition.survivorCount() == 1)
+                .count();
     }
 
     /**

@@ -2,12 +2,12 @@ package io.twinsite.protocol.kv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinsite.model.MapRevision;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.ClusterFile;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +21,8 @@ import java.util.List;
  * @param passiveNodes the site's other nodes, running or not, to which a client sends nothing
  * @param leaderIndexes for each partition, the index of its leader in {@code nodes}, or {@link #NO_LEADER}
  */
-public record ClusterMap(MapRevision revision, boolean tls, List<Node> nodes, List<Node> passiveNodes, int[] leaderIndexes) {
+public record ClusterMap(
+        MapRevision revision, boolean tls, List<Node> nodes, List<Node> passiveNodes, int[] leaderIndexes) {
     public static final int NO_LEADER = -1;
 
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -50,7 +51,8 @@ public record ClusterMap(MapRevision revision, boolean tls, List<Node> nodes, Li
                 .valueStream()
                 .mapToInt(row -> row.path(0).asInt(NO_LEADER))
                 .toArray();
-        var revision = new MapRevision(root.path("revEpoch").asLong(), root.path("rev").asLong());
+        var revision =
+                new MapRevision(root.path("revEpoch").asLong(), root.path("rev").asLong());
         return new ClusterMap(revision, tls, nodes, List.of(), leaderIndexes);
     }
 
@@ -77,7 +79,8 @@ public record ClusterMap(MapRevision revision, boolean tls, List<Node> nodes, Li
     }
 
     private ObjectNode createGlobalConfig() {
-        ObjectNode root = MAPPER.createObjectNode().put("rev", revision.counter()).put("revEpoch", revision.epoch());
+        ObjectNode root =
+                MAPPER.createObjectNode().put("rev", revision.counter()).put("revEpoch", revision.epoch());
         var nodeArray = root.putArray("nodesExt");
         for (Node node : nodes) {
             addNodeEntry(nodeArray, node)

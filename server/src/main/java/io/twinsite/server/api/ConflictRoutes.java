@@ -83,7 +83,10 @@ final class ConflictRoutes {
         }
         return ApiResponse.ofJson(new ConflictPage(
                 page.conflicts().stream().map(JsonViews::toConflictJson).toList(),
-                page.nextCursor() == null ? null : new ConflictCursor(page.nextCursor(), hasEarlierGap || !unreachableNotes.isEmpty()).toString(),
+                page.nextCursor() == null
+                        ? null
+                        : new ConflictCursor(page.nextCursor(), hasEarlierGap || !unreachableNotes.isEmpty())
+                                .toString(),
                 notes));
     }
 

@@ -1,8 +1,8 @@
 package io.twinsite.server.api;
 
-import io.twinsite.model.ClusterVersion;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -70,7 +70,10 @@ final class RestoreRoutes {
                     "the loser is a delete, and the document is already deleted: key=" + id.key());
         }
         var write = liveDocument == null
-                ? new Request.Write(id.key(), createUpdate(conflict, Content.ofRaw(Content.JSON_FLAGS, new byte[0])), Condition.ABSENT)
+                ? new Request.Write(
+                        id.key(),
+                        createUpdate(conflict, Content.ofRaw(Content.JSON_FLAGS, new byte[0])),
+                        Condition.ABSENT)
                 : new Request.Write(
                         id.key(),
                         createUpdate(conflict, liveDocument.content()),
@@ -104,7 +107,11 @@ final class RestoreRoutes {
             return new Update.Put(content.flags(), content.body());
         }
         var edits = new ArrayList<AttributeEdit>();
-        currentContent.userAttributes().toMap().keySet().forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
+        currentContent
+                .userAttributes()
+                .toMap()
+                .keySet()
+                .forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
         content.userAttributes()
                 .toMap()
                 .forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));

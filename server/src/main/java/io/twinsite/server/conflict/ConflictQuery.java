@@ -1,16 +1,16 @@
 package io.twinsite.server.conflict;
 
-import java.util.stream.Stream;
-import java.time.Instant;
 import io.twinsite.model.Site;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.store.api.ConflictFilter;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /**
  * One request's filter and sites, and the partitions that it found unreachable. Those are not asked again, so an export
@@ -39,7 +39,8 @@ public final class ConflictQuery {
     public synchronized List<String> getNotes() {
         return Stream.concat(
                         describeUnreachablePartitions().stream(),
-                        lossMillisBySite.entrySet().stream().map(entry -> describeLoss(entry.getKey(), entry.getValue())))
+                        lossMillisBySite.entrySet().stream()
+                                .map(entry -> describeLoss(entry.getKey(), entry.getValue())))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package io.twinsite.server.conflict;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.server.gateway.Blocking;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ final class NodeConflicts {
     record ListQuery(Selection selection, byte @Nullable [] cursor, int limit) {}
 
     /** {@code lossMillis} is the latest {@link PartitionQueries#getConflictLogLossMillis} of the partitions. */
-    record ListResult(List<Integer> partitions, ConflictBatch batch, long lossMillis) implements LeaderRouter.PartialResult {}
+    record ListResult(List<Integer> partitions, ConflictBatch batch, long lossMillis)
+            implements LeaderRouter.PartialResult {}
 
     record FindResult(@Nullable ConflictRecord conflict) {}
 

@@ -93,7 +93,9 @@ record AttributeLookup(List<PathSpec> specs, boolean includesBody, boolean acces
             return new PathResult(KvStatus.SUCCESS, document.content().body());
         }
         PathResult result = isQueueSpec(spec)
-                ? new PathResult(KvStatus.SUCCESS, Long.toString(found.queuedWriteCount()).getBytes(UTF_8))
+                ? new PathResult(
+                        KvStatus.SUCCESS,
+                        Long.toString(found.queuedWriteCount()).getBytes(UTF_8))
                 : readPath(document, spec.path());
         return spec.operation() == PathSpec.EXISTS ? PathResult.ofStatus(result.status()) : result;
     }

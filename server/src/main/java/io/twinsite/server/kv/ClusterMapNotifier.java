@@ -4,8 +4,8 @@ import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.twinsite.model.MapRevision;
 import io.netty.channel.Channel;
+import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;

@@ -1,7 +1,7 @@
 package io.twinsite.server.kv;
 
-import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.MapRevision;
 import io.twinsite.node.routing.LeaderDirectory.LeaderMap;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;

@@ -24,7 +24,8 @@ final class EmptySiteDetector {
     EmptySiteDetector(NodeServices services) {
         this.services = services;
         hasStartedEmpty = !services.shards()
-                .callAllShards(shard -> SiteReplicas.listStatuses(shard.getRaft()).stream().anyMatch(GroupStatus::hasData))
+                .callAllShards(shard ->
+                        SiteReplicas.listStatuses(shard.getRaft()).stream().anyMatch(GroupStatus::hasData))
                 .join()
                 .contains(true);
         poll = NodePoll.register(services, "membership.started_empty", Boolean.class, TIMEOUT, () -> hasStartedEmpty);

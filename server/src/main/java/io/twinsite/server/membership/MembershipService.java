@@ -64,7 +64,9 @@ public final class MembershipService {
                 onRemoved.run();
             }
         });
-        startLoop("map-epochs", new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
+        startLoop(
+                "map-epochs",
+                new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
         startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
         startLoop("placement", coordinator::runIfDue);
         Runtime.getRuntime().addShutdownHook(new Thread(drain::drainBeforeExit, "leadership-drain"));

@@ -3,11 +3,9 @@ package io.twinsite.server.membership;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
-import io.twinsite.node.placement.PlacementOrder;
-import java.util.Objects;
-import java.util.Map;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
+import io.twinsite.node.placement.PlacementOrder;
 import io.twinsite.node.placement.RecoveryPlanner;
 import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.protocol.http.ApiPaths;
@@ -20,6 +18,8 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -32,7 +32,13 @@ record RecoveryRoutes(NodeServices services, MemberRegistry registry, ReplicaCon
                         ApiPaths.CLUSTER_RECOVERY,
                         Permission.READ,
                         _ -> ApiResponse.ofJson(describePlan(control.collectReplicas()))),
-                new Route(POST, ApiPaths.CLUSTER_RECOVERY, Permission.ADMINISTER, this::forceRecovery, "lost_nodes", "single_copy"));
+                new Route(
+                        POST,
+                        ApiPaths.CLUSTER_RECOVERY,
+                        Permission.ADMINISTER,
+                        this::forceRecovery,
+                        "lost_nodes",
+                        "single_copy"));
     }
 
     private ApiResponse forceRecovery(ApiRequest request) {
@@ -66,7 +72,8 @@ record RecoveryRoutes(NodeServices services, MemberRegistry registry, ReplicaCon
     private List<PlacementOrder> planOrders(SiteReplicas replicas) {
         Map<Integer, MemberTable.Entry> entries = registry.getSiteEntries();
         return RecoveryPlanner.planRecovery(
-                replicas, node -> Objects.requireNonNull(entries.get(node)).member().rack());
+                replicas,
+                node -> Objects.requireNonNull(entries.get(node)).member().rack());
     }
 
     private RecoveryPlan describePlan(SiteReplicas replicas) {

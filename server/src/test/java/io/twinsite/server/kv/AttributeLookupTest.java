@@ -23,7 +23,9 @@ final class AttributeLookupTest {
         KvFrame response = readAttributeOfDeletedDocument("$queued_writes", 3);
 
         assertThat(response.partitionOrStatus()).isEqualTo(KvStatus.SUCCESS_DELETED);
-        assertThat(PathResult.decodeResults(response.value()).getFirst().value()).asString(UTF_8).isEqualTo("3");
+        assertThat(PathResult.decodeResults(response.value()).getFirst().value())
+                .asString(UTF_8)
+                .isEqualTo("3");
     }
 
     @Test
@@ -38,6 +40,7 @@ final class AttributeLookupTest {
         var tombstone = new Document(Key.of("key"), DocumentMetadata.ABSENT, Content.EMPTY);
         return new AttributeLookup(List.of(spec), false, false)
                 .createResponse(
-                        new ReplyFactory(KvOpcode.LOOKUP_IN, 1), new Response.Found(tombstone, false, queuedWriteCount));
+                        new ReplyFactory(KvOpcode.LOOKUP_IN, 1),
+                        new Response.Found(tombstone, false, queuedWriteCount));
     }
 }

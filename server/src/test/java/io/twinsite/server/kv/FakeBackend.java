@@ -1,8 +1,8 @@
 package io.twinsite.server.kv;
 
-import io.twinsite.model.MapRevision;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;

@@ -2,7 +2,6 @@ package io.twinsite.server.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.ClusterMap;
@@ -12,6 +11,7 @@ import io.twinsite.protocol.kv.KvMagic;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Response;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,7 +88,8 @@ class KvRoutingTest {
 
         assertThat(client.receiveFrames().getFirst().extras())
                 .isEqualTo(ByteBuffer.allocate(16).putLong(7).putLong(0).array());
-        assertThat(ClusterMap.parseJson(client.callServer(client.createGet()).value()).revision())
+        assertThat(ClusterMap.parseJson(client.callServer(client.createGet()).value())
+                        .revision())
                 .isEqualTo(new MapRevision(7, 0));
     }
 

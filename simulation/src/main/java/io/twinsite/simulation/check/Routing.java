@@ -1,8 +1,5 @@
 package io.twinsite.simulation.check;
 
-import java.util.stream.Stream;
-import java.util.function.BinaryOperator;
-import java.util.EnumMap;
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
@@ -12,11 +9,14 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * From the first quiescence on, every node names a partition's leader once that has led for one announcement interval.

@@ -19,8 +19,11 @@ public sealed interface Update {
      * @param importOnly whether the edit fails with {@link ErrorCode#FORBIDDEN} unless it is an import (rule 6)
      * @param flags the flags of the new body, or null to keep the current ones; needs cluster version 2
      */
-    record Edit(List<AttributeEdit> edits, byte @Nullable [] body, boolean importOnly, @Nullable Integer flags)
-            implements Update {
+    record Edit(
+            List<AttributeEdit> edits,
+            byte @Nullable [] body,
+            boolean importOnly,
+            @Nullable Integer flags) implements Update {
         public Edit(List<AttributeEdit> edits, byte @Nullable [] body, boolean importOnly) {
             this(edits, body, importOnly, null);
         }

@@ -1,16 +1,16 @@
 package io.twinsite.store.conflict;
 
-import io.twinsite.model.HybridClock;
-import io.twinsite.model.StreamOffer;
-import io.twinsite.model.StreamPosition;
-import io.twinsite.store.api.PartitionQueries;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
 import io.twinsite.model.Version;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.store.api.ConflictFilter;
 import io.twinsite.store.api.ConflictPage;
+import io.twinsite.store.api.PartitionQueries;
 import io.twinsite.store.api.PurgedRange;
 import io.twinsite.store.state.AppliedState;
 import io.twinsite.store.state.HeaderField;

@@ -1,6 +1,5 @@
 package io.twinsite.store.document;
 
-import java.util.Objects;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
@@ -20,6 +19,7 @@ import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.shard.StoreCounter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a client's write at the moment when it lands (rules 1 and 6). A failed write has no effect. */
@@ -157,7 +157,8 @@ public final class LocalWriter {
         editor.applyEdits(edit.edits());
         var content = body == null
                 ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
-                : bodyEncoder.encodeContent(Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
+                : bodyEncoder.encodeContent(
+                        Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
     }
 

@@ -1,6 +1,5 @@
 package io.twinsite.store.lock;
 
-import org.jspecify.annotations.Nullable;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
@@ -12,6 +11,7 @@ import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Update;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the entries of the durable queues. */
 final class DeferredWriteCodec {

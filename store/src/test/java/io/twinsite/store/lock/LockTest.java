@@ -6,7 +6,6 @@ import static io.twinsite.store.testing.Requests.createImport;
 import static io.twinsite.store.testing.Requests.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.store.api.Update;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
@@ -19,6 +18,7 @@ import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.LockStatus;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
 import io.twinsite.store.api.Verdict;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.testing.Reply;

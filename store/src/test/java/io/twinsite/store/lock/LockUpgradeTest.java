@@ -42,7 +42,8 @@ class LockUpgradeTest {
         assertThat(east.getBody(KEY)).isEqualTo("scan");
         assertThat(east.listConflicts()).hasSize(2);
         assertThat(east.lockDocument(KEY)).isGreaterThanOrEqualTo(Limits.MIN_LOCK_TOKEN);
-        assertThat(east.executeRequest(createPut(KEY, "stale", Condition.ofCas(oldToken))).getErrorCode())
+        assertThat(east.executeRequest(createPut(KEY, "stale", Condition.ofCas(oldToken)))
+                        .getErrorCode())
                 .isEqualTo(ErrorCode.CAS_MISMATCH);
     }
 

@@ -1,10 +1,10 @@
 package io.twinsite.tools.cli;
 
-import io.twinsite.tools.ToolException;
 import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.RecoveryPlan;
 import io.twinsite.protocol.http.SitePlacement;
+import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.report.Placements;

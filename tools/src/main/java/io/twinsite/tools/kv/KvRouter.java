@@ -1,8 +1,8 @@
 package io.twinsite.tools.kv;
 
-import io.twinsite.model.MapRevision;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.ClusterMap;
