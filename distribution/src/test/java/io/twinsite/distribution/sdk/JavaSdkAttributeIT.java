@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.couchbase.client.core.error.AmbiguousTimeoutException;
 import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.DocumentNotFoundException;
 import com.couchbase.client.core.error.ValueTooLargeException;
@@ -21,12 +22,14 @@ import com.couchbase.client.java.kv.LookupInSpec;
 import com.couchbase.client.java.kv.MutateInMacro;
 import com.couchbase.client.java.kv.MutateInSpec;
 import com.couchbase.client.java.kv.StoreSemantics;
+import com.couchbase.client.java.kv.UpsertOptions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.api.ApiRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -80,6 +83,23 @@ class JavaSdkAttributeIT {
                         "version", Map.of("timestamp", timestamp, "site", "east"),
                         "vector", Map.of("east", timestamp, "west", "0")));
         assertThat(result.exists(2)).isFalse();
+    }
+
+    @Test
+    void showsTimedOutWriteAsQueuedUntilItLands() {
+        var specs = List.<LookupInSpec>of(LookupInSpec.get("$queued_writes").xattr(), LookupInSpec.get(""));
+        var newBody = JsonObject.create().put("dock", 2);
+        long token = east.getAndLock(key, Duration.ofSeconds(30)).cas();
+
+        assertThatThrownBy(() ->
+                        east.upsert(key, newBody, UpsertOptions.upsertOptions().timeout(Duration.ofSeconds(1))))
+                .isInstanceOf(AmbiguousTimeoutException.class);
+
+        waitUntil("the write is queued", () -> east.lookupIn(key, specs).contentAs(0, Long.class) == 1);
+        assertThat(east.lookupIn(key, specs).contentAsObject(1)).isEqualTo(BODY);
+        east.unlock(key, token);
+        waitUntil("the queue is empty", () -> east.lookupIn(key, specs).contentAs(0, Long.class) == 0);
+        assertThat(east.lookupIn(key, specs).contentAsObject(1)).isEqualTo(newBody);
     }
 
     @Test

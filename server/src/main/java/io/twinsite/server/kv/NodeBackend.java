@@ -1,6 +1,7 @@
 package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.MapRevision;
 import io.twinsite.node.routing.LeaderDirectory.LeaderMap;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;
@@ -30,7 +31,7 @@ record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoo
     }
 
     @Override
-    public long getMapRevision() {
+    public MapRevision getMapRevision() {
         return services.leaders().getRevision();
     }
 
