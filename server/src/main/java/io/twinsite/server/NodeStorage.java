@@ -7,6 +7,7 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.DataDirectory;
 import io.twinsite.storage.disk.FileVolume;
@@ -43,7 +44,8 @@ public final class NodeStorage {
             engine = new LogStructuredEngine(
                     directory.getEngineDirectory(),
                     EngineOptions.createDefault(config.partitionCount(), config.shardCount())
-                            .withCacheBytes(tuning.cacheSize().bytes()));
+                            .withCacheBytes(tuning.cacheSize().bytes()),
+                    directory.getClusterVersion());
         } catch (CorruptionException e) {
             wal.close();
             throw e;
@@ -92,6 +94,10 @@ public final class NodeStorage {
 
     public long getTotalDiskBytes() {
         return directory.getEngineDirectory().toFile().getTotalSpace();
+    }
+
+    public ScrubProgress getSegmentScrubProgress() {
+        return engine.getScrubProgress();
     }
 
     public long getEngineBytes() {

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -25,9 +27,9 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** The directory as of the last sync, followed by its state after each later change. */
     private final List<SortedMap<String, MemoryFile>> directoryVersions = new ArrayList<>();
 
+    private final Set<String> unreadableNames = new HashSet<>();
     private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private long remainingOperationCount = Long.MAX_VALUE;
-    private boolean waitsForSpace;
     private boolean isNextSyncFailing;
     private boolean isEvictingPages;
     private int deletedFileCount;
@@ -45,11 +47,6 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** Makes writes fail that would grow the files by more than {@code newFreeBytes} then returns. */
     public void setFreeBytes(LongSupplier newFreeBytes) {
         freeBytes = newFreeBytes;
-    }
-
-    /** Makes a write without space wait instead of failing, as a real segment file's does. */
-    void enableWaitingForSpace() {
-        waitsForSpace = true;
     }
 
     /** Makes the next file sync fail and drop that file's unsynced writes. */
@@ -70,6 +67,16 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** Makes one random sector unreadable until it is written: reads fail, and a mapping shows zeros. */
     public void failRandomSector(RandomGenerator random) {
         pickFile(random).ifPresent(file -> file.failSector(random.nextLong(file.getSizeBytes())));
+    }
+
+    /** Like {@link #failRandomSector}, for the sector at {@code position}. */
+    public void failSector(String name, long position) throws IOException {
+        getFile(name).failSector(position);
+    }
+
+    /** Makes every later access to the file {@code name} fail, although the directory lists it. */
+    public void failInode(String name) {
+        unreadableNames.add(name);
     }
 
     public void flipBit(String name, long bitIndex) throws IOException {
@@ -136,6 +143,13 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     }
 
     @Override
+    public void readUncached(String name, long position, ByteBuffer target) throws IOException {
+        waitForDevice();
+        MemoryFile file = getFile(name);
+        target.put(file.readBytes(position, Math.clamp(file.getSizeBytes() - position, 0, target.remaining())));
+    }
+
+    @Override
     public String describeFile(String name) {
         return name;
     }
@@ -185,11 +199,8 @@ public final class MemoryDisk implements Disk, SegmentDisk {
         if (remainingOperationCount-- <= 0) {
             throw new IOException("Input/output error");
         }
-        while (growthBytes > 0 && growthBytes > freeBytes.getAsLong()) {
-            if (!waitsForSpace) {
-                throw new IOException("No space left on device");
-            }
-            waitListener.run();
+        if (growthBytes > 0 && growthBytes > freeBytes.getAsLong()) {
+            throw new IOException("No space left on device");
         }
     }
 
@@ -215,6 +226,9 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     }
 
     private MemoryFile getFile(String name) throws IOException {
+        if (unreadableNames.contains(name)) {
+            throw new IOException(name + ": Input/output error");
+        }
         MemoryFile file = files.get(name);
         if (file == null) {
             throw new NoSuchFileException(name);

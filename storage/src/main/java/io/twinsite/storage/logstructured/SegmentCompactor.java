@@ -12,7 +12,10 @@ import io.twinsite.storage.segment.SegmentTable;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the live records of some segments into one new segment, while the shards keep reading and writing. */
@@ -33,6 +36,8 @@ final class SegmentCompactor implements AutoCloseable {
     private final RecordCodec codec = new RecordCodec();
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
     private final MemorySegment outputBuffer = NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES);
+    private final Map<Segment, Long> copiedBytesBySource = new HashMap<>();
+    private final AtomicLong totalCopyBytes = new AtomicLong();
     private DutyCycle dutyCycle;
     private long damagedBytes;
 
@@ -47,20 +52,41 @@ final class SegmentCompactor implements AutoCloseable {
      * each source are written in partition order.
      *
      * @param workFraction the share of one CPU to use
+     * @return false if the disk had no space for the copy; nothing has moved then
      */
-    void compactSegments(List<Segment> sources, double workFraction) {
-        moveRecords(sources, workFraction, isIndexScanCheaper(sources));
+    boolean compactSegments(List<Segment> sources, double workFraction) {
+        if (!moveRecords(sources, workFraction, isIndexScanCheaper(sources))) {
+            return false;
+        }
         // A record that remains is damaged, or was not where its index entry says.
         sources.stream().filter(source -> source.getLiveBytes() > 0).forEach(Segment::markDamaged);
+        return true;
     }
 
-    /** Moves the intact records of a damaged segment, reports the others for repair, and returns their size. */
+    /**
+     * Moves the intact records of a damaged segment, reports the others for repair, and returns their size, or {@link
+     * Long#MAX_VALUE} if the disk had no space for the copy.
+     */
     long evacuateSegment(Segment source) {
-        moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true);
-        return damagedBytes;
+        return moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true) ? damagedBytes : Long.MAX_VALUE;
     }
 
-    private void moveRecords(List<Segment> sources, double workFraction, boolean scansIndex) {
+    /** Returns the size of the copies whose sources only wait for a flush or for the end of a snapshot. */
+    long getPendingCopyBytes() {
+        return copiedBytesBySource.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Returns the size of all copies so far. May be called from any thread. */
+    long getTotalCopyBytes() {
+        return totalCopyBytes.get();
+    }
+
+    /** Records that {@code source} was retired. */
+    void removeSource(Segment source) {
+        copiedBytesBySource.remove(source);
+    }
+
+    private boolean moveRecords(List<Segment> sources, double workFraction, boolean scansIndex) {
         damagedBytes = 0;
         dutyCycle = new DutyCycle(segments.getClock(), workFraction);
         Segment output = segments.createSegment(outputBuffer);
@@ -70,16 +96,23 @@ final class SegmentCompactor implements AutoCloseable {
         } else {
             sources.forEach(source -> copyLiveRecords(source, output, moves));
         }
-        output.writeThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION);
-        if (output.getAppendOffset() == 0) {
-            segments.retireSegment(output, segments.getClock().getNanos());
-            return;
+        boolean isEmpty = output.getAppendOffset() == 0;
+        // Waiting for space would block the only thread that frees any.
+        if (isEmpty || !output.tryWriteThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION)) {
+            segments.discardSegment(output);
+            return isEmpty;
         }
         output.seal();
+        totalCopyBytes.addAndGet(output.getFileBytes());
         forEachBatch(
                 moves,
                 (partition, fromIndex, toIndex) ->
                         indexes.get(partition).relocateRecords(moves.get(partition), fromIndex, toIndex));
+        sources.stream()
+                .filter(source -> source.getLiveBytes() == 0)
+                .findFirst()
+                .ifPresent(source -> copiedBytesBySource.put(source, output.getFileBytes()));
+        return true;
     }
 
     boolean startsInPartitionOrder(Segment segment) {
@@ -92,7 +125,7 @@ final class SegmentCompactor implements AutoCloseable {
                 return false;
             }
             previousPartition = record.partition();
-            offset += (int) record.bytes().byteSize();
+            offset += record.sizeBytes();
         }
         return true;
     }
@@ -140,9 +173,7 @@ final class SegmentCompactor implements AutoCloseable {
             long position = moves.getPosition(index);
             try {
                 moves.setNewLocation(
-                        index,
-                        output.appendRecord(codec.readVerifiedRecord(
-                                segments.getSegment(location), location, partition, position)));
+                        index, codec.copyRecord(segments.getSegment(location), location, partition, position, output));
             } catch (CorruptionException _) {
                 // The record stays in its segment until a repair or a write replaces it.
                 moves.setNewLocation(index, location);
@@ -162,7 +193,7 @@ final class SegmentCompactor implements AutoCloseable {
             if (record == null) {
                 break;
             }
-            int recordBytes = (int) record.bytes().byteSize();
+            int recordBytes = record.sizeBytes();
             long location = Location.encodeLocation(source.getId(), offset, recordBytes);
             records.get(record.partition()).addRecord(ScanOrder.getPosition(record.key()), location);
             offset += recordBytes;
