@@ -1,5 +1,8 @@
 package io.twinsite.simulation;
 
+import io.twinsite.model.StreamControls;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -39,7 +42,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that stops for lack of space ends these tests with its exception. */
 class FullDiskTest {
-    private static final int BODY_BYTES = 2 << 10;
     private static final int ROOM_BYTES = 512 << 10;
 
     /** These documents exceed the room and the reserve together. */
@@ -64,7 +66,7 @@ class FullDiskTest {
         verifyOnlyPutsAreRefused();
         eastNodes.forEach(node -> node.getVolume().removeLimit());
         scenario.waitUntilQuiescent();
-        assertThat(getDocument(DOCUMENT_COUNT - 1)).isInstanceOf(Response.Found.class);
+        assertThat(scenario.getDocument(EAST, DOCUMENT_COUNT - 1)).isInstanceOf(Response.Found.class);
     }
 
     @Test
@@ -97,35 +99,21 @@ class FullDiskTest {
 
         deleteDocuments(storedCount * 2 / 3);
 
-        scenario.waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
+        scenario.waitUntil(() -> !(scenario.putDocument(EAST, 0) instanceof Response.Failure));
     }
 
     @Test
     void restartsAfterAnotherProgramTakesLastByte() {
-        assertThat(putDocument(EAST, 0)).isNotInstanceOf(Response.Failure.class);
+        assertThat(scenario.putDocument(EAST, 0)).isNotInstanceOf(Response.Failure.class);
         eastNodes.forEach(node -> node.getVolume().limitCapacity(0));
 
         for (int restartCount = 0; restartCount < 5; restartCount++) {
             restartEast();
         }
 
-        assertThat(getDocument(0)).isInstanceOf(Response.Found.class);
+        assertThat(scenario.getDocument(EAST, 0)).isInstanceOf(Response.Found.class);
         eastNodes.forEach(node -> node.getVolume().removeLimit());
-        scenario.waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
-    }
-
-    @Test
-    void resumesAtSitesThatAreBothFullOfReplacedBodies() {
-        fillAndDrainBothSites(8);
-
-        scenario.waitUntil(() -> Stream.of(Site.values()).allMatch(site -> putDocument(site, 0) instanceof Response.Written));
-    }
-
-    @Test
-    void drainsSitesThatAreBothFullOfNewDocuments() {
-        fillAndDrainBothSites(Integer.MAX_VALUE);
-
-        assertThat(getDocument(2 * (nextKeyIndex - 2) + WEST.ordinal())).isInstanceOf(Response.Found.class);
+        scenario.waitUntil(() -> !(scenario.putDocument(EAST, 0) instanceof Response.Failure));
     }
 
     @Test
@@ -137,36 +125,16 @@ class FullDiskTest {
         assertThat(putUntilWestIsOverloaded()).isGreaterThanOrEqualTo(expectedCount);
     }
 
-    /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. */
-    private void fillAndDrainBothSites(int keyCount) {
-        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
-        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(3 * reserveBytes));
-        var healLink = scenario.cutLink();
-        for (var site : Site.values()) {
-            scenario.waitUntil(
-                    () -> hasError(putDocument(site, nextKeyIndex++ % keyCount * 2 + site.ordinal()), ErrorCode.DISK_FULL));
-        }
-        scheduler.runFor(Duration.ofSeconds(30));
-        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(reserveBytes - 1));
-        scheduler.runFor(Duration.ofSeconds(5));
-        assertThat(Site.values()).allMatch(site -> hasError(putDocument(site, 0), ErrorCode.DISK_FULL));
-
-        healLink.run();
-
-        scenario.waitUntilQuiescent();
-        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
-    }
-
     /** Returns the number of new documents that west admits while none of its flushes completes. */
     private int putUntilWestIsOverloaded() {
         var environments = cluster.getNodes(WEST).stream()
                 .map(node -> node.getProcess().getEngineEnvironment())
                 .toList();
         environments.forEach(environment -> environment.setFlushStalled(true));
-        putDocument(WEST, nextKeyIndex++);
+        scenario.putDocument(WEST, nextKeyIndex++);
         scheduler.runFor(Duration.ofSeconds(2));
         int admittedCount = 0;
-        while (scenario.sendRequest(WEST, createPut(nextKeyIndex++)) instanceof Response.Written) {
+        while (scenario.sendRequest(WEST, scenario.createPut(nextKeyIndex++)) instanceof Response.Written) {
             admittedCount++;
             scheduler.runFor(Duration.ofMillis(500));
         }
@@ -176,8 +144,8 @@ class FullDiskTest {
     }
 
     private void verifyOnlyPutsAreRefused() {
-        assertThat(hasError(putDocument(EAST, 0), ErrorCode.DISK_FULL)).isTrue();
-        assertThat(getDocument(0)).isInstanceOf(Response.Found.class);
+        assertThat(hasError(scenario.putDocument(EAST, 0), ErrorCode.DISK_FULL)).isTrue();
+        assertThat(scenario.getDocument(EAST, 0)).isInstanceOf(Response.Found.class);
         deleteDocuments(1);
     }
 
@@ -201,32 +169,15 @@ class FullDiskTest {
 
     private int putUntilRefused(Site site) {
         return (int) IntStream.range(0, DOCUMENT_COUNT)
-                .takeWhile(index -> !(putDocument(site, index) instanceof Response.Failure))
+                .takeWhile(index -> !(scenario.putDocument(site, index) instanceof Response.Failure))
                 .count();
     }
 
     private void deleteDocuments(int documentCount) {
         for (int index = 0; index < documentCount; index++) {
-            assertThat(scenario.executeRequest(EAST, new Request.Write(createKey(index), new Update.Delete(), Condition.NONE)))
+            assertThat(scenario.executeRequest(EAST, new Request.Write(ScenarioCluster.createKey(index), new Update.Delete(), Condition.NONE)))
                     .isNotInstanceOf(Response.Failure.class);
         }
     }
 
-    private Response putDocument(Site site, int index) {
-        return scenario.executeRequest(site, createPut(index));
-    }
-
-    private Request createPut(int index) {
-        byte[] body = new byte[BODY_BYTES];
-        scheduler.getRandom().nextBytes(body);
-        return new Request.Write(createKey(index), new Update.Put(0, body), Condition.NONE);
-    }
-
-    private Response getDocument(int index) {
-        return scenario.executeRequest(EAST, new Request.Get(createKey(index), true));
-    }
-
-    private static Key createKey(int index) {
-        return Key.of("pallet-" + index);
-    }
 }

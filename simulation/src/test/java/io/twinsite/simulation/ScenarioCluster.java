@@ -1,5 +1,9 @@
 package io.twinsite.simulation;
 
+import io.twinsite.model.Key;
+import io.twinsite.store.api.Update;
+import io.twinsite.store.api.Condition;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
@@ -26,7 +30,11 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Two simulated sites of three nodes and four partitions, for tests that script their own requests and faults. */
 final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
+    static final int PARTITION_COUNT = 4;
+
+    private static final int BODY_BYTES = 2 << 10;
     private static final Duration START_DURATION = Duration.ofSeconds(8);
+    private static final Duration MAX_SCENARIO_DURATION = Duration.ofMinutes(10);
     private static final Duration STEP = Duration.ofMillis(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -34,17 +42,21 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     private final SimulatedCluster cluster;
 
     ScenarioCluster(StoreSettings storeSettings) {
+        this(storeSettings, RaftSettings.createDefault(PARTITION_COUNT));
+    }
+
+    ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings) {
         cluster = new SimulatedCluster(
                 scheduler,
                 new ClusterSettings(
                         3,
-                        4,
+                        PARTITION_COUNT,
                         1,
                         Duration.ofNanos(1),
                         new WalOptions(1, 64 << 10, 4),
-                        EngineOptions.createDefault(4, 1).withFlushPolicy(32 << 10, Duration.ofMillis(300)),
+                        EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(32 << 10, Duration.ofMillis(300)),
                         32 << 10,
-                        RaftSettings.createDefault(4),
+                        raftSettings,
                         storeSettings,
                         ReplicatorSettings.DEFAULTS,
                         CompressionSettings.DEFAULTS));
@@ -53,6 +65,8 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     @Override
     public void beforeEach(ExtensionContext context) {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+        // A task that waits for disk space runs the event loop from inside, so waitUntil's own timeout cannot fire.
+        scheduler.scheduleAfter(MAX_SCENARIO_DURATION.toNanos(), () -> fail("the scenario does not end"));
         scheduler.runFor(START_DURATION);
     }
 
@@ -68,6 +82,20 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     /** Cuts the link between the sites, and returns the action that heals it. */
     Runnable cutLink() {
         return cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != receiver.site());
+    }
+
+    Response putDocument(Site site, int index) {
+        return executeRequest(site, createPut(index));
+    }
+
+    Request createPut(int index) {
+        byte[] body = new byte[BODY_BYTES];
+        scheduler.getRandom().nextBytes(body);
+        return new Request.Write(createKey(index), new Update.Put(0, body), Condition.NONE);
+    }
+
+    Response getDocument(Site site, int index) {
+        return executeRequest(site, new Request.Get(createKey(index), true));
     }
 
     /** Sends {@code request} to its leader, and repeats it after a change of leader or an overload. */
@@ -110,6 +138,10 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
                     .isLessThan(deadlineNanos);
             scheduler.runFor(STEP);
         }
+    }
+
+    static Key createKey(int index) {
+        return Key.of("pallet-" + index);
     }
 
     static boolean hasError(Response response, ErrorCode code) {
