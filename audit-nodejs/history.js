@@ -32,7 +32,7 @@ import { crc32 } from "node:zlib";
 /** @typedef {Interval & {name: string, target: Site | "link"}} Fault */
 /** @typedef {{site: Site, key: string, kind: string, version: string, cas: string, coalesced: boolean, time: number, readIndex: number}} Change `readIndex` counts the earlier expirations of its partition. */
 /** @typedef {{site: Site, partition: number, time: number}} Expiration A refused cursor of the change feed. */
-/** @typedef {{site: Site, key: string, loser: string, winner: string, body?: string, attribute?: string}} Conflict */
+/** @typedef {{site: Site, key: string, loser: string, winner: string, reason?: string, body?: string, attribute?: string}} Conflict */
 /** @typedef {{key: string, version: string, answer: string, isFinal: boolean}} Verdict */
 /** @typedef {{name: string, expected: string, actual: string}} Probe `expected` is a regular expression. */
 

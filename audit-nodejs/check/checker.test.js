@@ -96,6 +96,7 @@ const MUTATIONS_BY_PROMISE = {
   "P3: the winner has the higher version": ({ conflicts }) => (conflicts[0].winner = createState(1, "east").version),
   "P3: a site records no write that it applied": ({ conflicts }) => (conflicts[0].site = "west"),
   "P3: a write that lost to a lock holder is recorded at its own site": ({ conflicts }) => conflicts.pop(),
+  "Rule 10: only a recovery writes a record with that reason": ({ conflicts }) => (conflicts[0].reason = "recovery"),
   "P4: under a lock, only reads succeed, with the sentinel CAS and one version": ({ deferred }) =>
     Object.assign(deferred, { outcome: "ok", end: 35, ...createState(3) }),
   "P4: a token is valid until its lock expires": ({ holderWrite }) => (holderWrite.outcome = "conflict"),
@@ -121,6 +122,19 @@ const MUTATIONS_BY_PROMISE = {
 
 test("accepts a correct history", () => {
   assert.deepEqual(checkHistory(createFixture().history), []);
+});
+
+test("accepts a recovery's record of an applied write only if the write precedes the data loss", () => {
+  for (const lossTime of [-1, 1]) {
+    const { history, conflicts, changes } = createFixture();
+    history.dataLoss = { site: "west", time: lossTime };
+    Object.assign(conflicts[0], { site: "west", reason: "recovery" });
+    changes[0].time = 2;
+
+    const promises = checkHistory(history).map(({ promise }) => promise);
+
+    assert.equal(promises.includes("P3: a site records no write that it applied"), lossTime < 0);
+  }
 });
 
 for (const promise of ["probe", ...Object.keys(CHECKS)]) {

@@ -10,6 +10,7 @@ import {
   mayBePurgedFromFeed,
   listObservations,
   mayHaveEffect,
+  precedesDataLoss,
 } from "./key-history.js";
 
 /** @type {(history: History, version?: string) => boolean} */
@@ -26,6 +27,16 @@ const describesWrite = (conflict, write) =>
   isWrite(write) &&
   write.site === getOrigin(conflict.loser) &&
   (write.version ?? conflict.loser) === conflict.loser;
+
+/**
+ * A merge records a write from before the data loss unless it can show that the winner saw it (rule 10).
+ * @type {(history: History, conflict: Conflict) => boolean}
+ */
+const mayBeForgotten = (history, conflict) =>
+  conflict.reason === "recovery" &&
+  history.operations.some(
+    (write) => describesWrite(conflict, write) && precedesDataLoss(history, conflict.site, write.start),
+  );
 
 /** @type {Record<string, import("./key-history.js").Check>} */
 export const CONFLICT_CHECKS = {
@@ -66,8 +77,13 @@ export const CONFLICT_CHECKS = {
   "P3: a site records no write that it applied": (history) =>
     SITES.flatMap((site) => {
       const applied = new Set(listObservations(history, site).map(({ version }) => version));
-      return history.conflicts.filter((conflict) => conflict.site === site && applied.has(conflict.loser));
+      return history.conflicts.filter(
+        (conflict) => conflict.site === site && applied.has(conflict.loser) && !mayBeForgotten(history, conflict),
+      );
     }),
+
+  "Rule 10: only a recovery writes a record with that reason": ({ conflicts, dataLoss, rebuiltSite }) =>
+    conflicts.filter(({ reason }) => reason === "recovery" && !dataLoss && !rebuiltSite),
 
   "P3: a write that lost to a lock holder is recorded at its own site": ({ operations, conflicts }) =>
     operations

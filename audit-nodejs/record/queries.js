@@ -26,9 +26,10 @@ export const readConflicts = async (client, keyPrefix) => {
     records.push(...page.conflicts);
     cursor = page.next_cursor && `&cursor=${encodeURIComponent(page.next_cursor)}`;
   } while (cursor);
-  return records.map(({ key, lost_at, loser, winner }) => ({
+  return records.map(({ key, lost_at, reason, loser, winner }) => ({
     site: lost_at,
     key,
+    reason,
     loser: formatVersion(loser.version),
     winner: formatVersion(winner.version),
     body: loser.deleted ? undefined : Buffer.from(loser.body_base64 ?? "", "base64").toString(),
