@@ -15,6 +15,10 @@ public interface StorageEngine extends AutoCloseable {
         return ScrubProgress.NOT_STARTED;
     }
 
+    default ScrubProgress getKeyValueScrubProgress() {
+        return ScrubProgress.NOT_STARTED;
+    }
+
     /** Releases the files without flushing; Raft replays the rest. The shard threads must have stopped. */
     @Override
     void close();

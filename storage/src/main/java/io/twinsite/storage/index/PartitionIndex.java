@@ -1,5 +1,6 @@
 package io.twinsite.storage.index;
 
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.BufferedComponent;
 import io.twinsite.storage.engine.FrozenChanges;
@@ -38,7 +39,13 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     /** Loads the index as of the last flush, before any other call. */
     public void recoverEntries(KeyValueReader store) {
-        journal.recoverSlices(store, slices);
+        try {
+            journal.recoverSlices(store, slices);
+        } catch (DamagedPartitionException damage) {
+            // A partial index may refer to records that are gone.
+            Arrays.stream(slices).forEach(IndexSlice::clear);
+            throw damage;
+        }
         segments.recoverLiveRecords(consumer -> forEachLocation(Arrays.asList(slices), consumer));
     }
 

@@ -1,12 +1,12 @@
 package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.StorageException;
-import io.twinsite.storage.keyvalue.CurrentFile;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.keyvalue.RocksConfiguration;
-import io.twinsite.storage.keyvalue.RocksStore;
+import io.twinsite.storage.keyvalue.SalvagingStore;
 import io.twinsite.storage.segment.SegmentDirectory;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.nio.file.Path;
@@ -22,7 +22,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import org.rocksdb.BlockBasedTableConfig;
 
 /** Runs an engine on the file system, RocksDB and platform threads. */
 final class FileEnvironment implements EngineEnvironment {
@@ -30,23 +29,30 @@ final class FileEnvironment implements EngineEnvironment {
 
     private final Path directory;
     private final long cacheBytes;
+    private final int partitionCount;
     private final List<ThreadPoolExecutor> executors = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
 
-    FileEnvironment(Path directory, long cacheBytes) {
+    FileEnvironment(Path directory, EngineOptions options) {
         this.directory = directory;
-        this.cacheBytes = cacheBytes;
+        this.cacheBytes = options.cacheBytes();
+        this.partitionCount = options.partitionCount();
     }
 
     @Override
     public KeyValueStore openStore() {
-        CurrentFile.repairFile(directory.resolve("rocksdb"));
+        var store = new SalvagingStore(directory.resolve("rocksdb"), partitionCount, this::createRocksConfiguration);
+        startLoop("engine-scrub", store::runRound);
+        return store;
+    }
+
+    private RocksConfiguration createRocksConfiguration() {
         var configuration = new RocksConfiguration(cacheBytes);
         // The persisted index is read only at startup, so it bypasses the block cache.
         configuration
                 .addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL)
-                .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
-        return new RocksStore(directory.resolve("rocksdb"), configuration);
+                .setTableFormatConfig(RocksConfiguration.createTableConfig().setNoBlockCache(true));
+        return configuration;
     }
 
     @Override

@@ -49,11 +49,11 @@ public final class LogStructuredEngine implements StorageEngine {
      * @throws CorruptionException if the store is damaged or missing
      */
     public LogStructuredEngine(Path directory, EngineOptions options, ClusterVersion clusterVersion) {
-        this(new FileEnvironment(directory, options.cacheBytes()), options, Location.MAX_SEGMENT_BYTES, clusterVersion);
+        this(new FileEnvironment(directory, options), options, Location.MAX_SEGMENT_BYTES, clusterVersion);
     }
 
     LogStructuredEngine(Path directory, EngineOptions options, int segmentBytes) {
-        this(new FileEnvironment(directory, options.cacheBytes()), options, segmentBytes);
+        this(new FileEnvironment(directory, options), options, segmentBytes);
     }
 
     /** Opens or creates the engine in {@code environment}, with the latest formats and segments that are full at {@code segmentBytes}. */
@@ -94,6 +94,11 @@ public final class LogStructuredEngine implements StorageEngine {
     @Override
     public ScrubProgress getScrubProgress() {
         return garbageCollector.getScrubProgress();
+    }
+
+    @Override
+    public ScrubProgress getKeyValueScrubProgress() {
+        return store.getScrubProgress();
     }
 
     @Override
@@ -142,7 +147,7 @@ public final class LogStructuredEngine implements StorageEngine {
                 .mapToObj(partition -> addResource(new PartitionIndex(partition, segments)))
                 .toList();
         environment.runInParallel(indexes.stream()
-                .<Runnable>map(index -> () -> index.recoverEntries(store))
+                .<Runnable>map(index -> () -> store.getDamage().runOrRecordDamage(() -> index.recoverEntries(store)))
                 .toList());
         return indexes;
     }

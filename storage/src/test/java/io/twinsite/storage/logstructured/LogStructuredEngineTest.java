@@ -181,6 +181,7 @@ class LogStructuredEngineTest extends EngineContract {
         try (var logFiles = Files.newDirectoryStream(directory.resolve("rocksdb"), "*.log")) {
             for (Path logFile : logFiles) {
                 flipBit(logFile, Files.size(logFile) - 1);
+                flipBit(logFile, Files.size(logFile) - 2);
             }
         }
 
