@@ -5,6 +5,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.Request;
@@ -199,9 +200,9 @@ final class DocumentLock {
                 landWrite(queue.removeHead());
                 grantQueuedLockIfNext();
             }
-        } catch (DamagedDocumentException exception) {
+        } catch (CorruptionException damage) {
             // An entry has left the queue without its effect, so the batch must not be repeated.
-            state.getLog().reportDamage(String.valueOf(exception.getMessage()));
+            state.reportDamage(damage);
             return false;
         }
         queue.discardReadAhead();
@@ -214,9 +215,13 @@ final class DocumentLock {
             case DeferredWrite.Replicated replicated ->
                 services.mutationResolver().accept(replicated.mutation());
             case DeferredWrite.Local local -> {
-                var response = landLocalWrite(local, head.position());
-                if (head.callback() != null) {
-                    services.replies().sendAfterCommit(head.callback(), response);
+                Response response = Replies.AMBIGUOUS;
+                try {
+                    response = landLocalWrite(local, head.position());
+                } finally {
+                    if (head.callback() != null) {
+                        services.replies().sendAfterCommit(head.callback(), response);
+                    }
                 }
             }
         }
@@ -247,7 +252,14 @@ final class DocumentLock {
         if (request != null && request.position() == lockRecord.headPosition) {
             queuedLock = null;
             heldMismatches.sendReplies();
-            services.replies().sendResult(request.callback(), grantLock(request.durationMillis()));
+            Response response;
+            try {
+                response = grantLock(request.durationMillis());
+            } catch (CorruptionException damage) {
+                state.reportDamage(damage);
+                response = Replies.NOT_LEADER;
+            }
+            services.replies().sendResult(request.callback(), response);
         }
     }
 
