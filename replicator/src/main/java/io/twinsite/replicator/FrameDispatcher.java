@@ -70,7 +70,8 @@ final class FrameDispatcher {
 
     boolean hasDeliverableMessage() {
         Frame frame = queuedFrames.peekFirst();
-        if (frame == null || frame.messages().isEmpty()) {
+        // A store that throws during the last message leaves its frame in the queue.
+        if (frame == null || deliveredCount == frame.messages().size()) {
             return frame != null;
         }
         return !(frame.messages().get(deliveredCount) instanceof Message.ToTarget message)
@@ -79,7 +80,8 @@ final class FrameDispatcher {
 
     /** Delivers the next message of {@code frame}, and returns whether the frame is finished. */
     private boolean dispatchNextMessage(Frame frame, long nowNanos) {
-        if ((deliveredCount == 0 && !tryAcceptFrame(frame)) || frame.messages().isEmpty()) {
+        if ((deliveredCount == 0 && !tryAcceptFrame(frame))
+                || deliveredCount == frame.messages().size()) {
             return true;
         }
         try {
