@@ -22,6 +22,7 @@ import io.twinsite.raft.RaftHost;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.raft.StateMachine;
 import io.twinsite.replicator.Replicator;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.ErrorCode;
@@ -59,6 +60,7 @@ public final class Shard implements AutoCloseable {
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
+    private final DamageBarrier damageBarrier;
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -99,6 +101,7 @@ public final class Shard implements AutoCloseable {
                 (node, buffer, length) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, buffer, length),
                 new PartitionHost());
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
+        damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, transport);
         spaceAdmission = new SpaceAdmission(siteSpace, raft);
         recordRepairer = new RecordRepairer(settings.self(), environment, raft);
@@ -113,6 +116,7 @@ public final class Shard implements AutoCloseable {
                 raft.bootstrapGroup(partition, membership);
             }
         }
+        damageBarrier.reportStoredDamage();
     }
 
     /** Sets the nodes of both sites. */
@@ -177,11 +181,11 @@ public final class Shard implements AutoCloseable {
         if (kind == FrameKind.RAFT && isSameSite) {
             raft.receive(sender.number(), buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
-            replicator.receive(sender.number(), buffer, 0, length);
+            damageBarrier.runStep(() -> replicator.receive(sender.number(), buffer, 0, length));
         } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
             siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
         } else if (kind == FrameKind.RECORD_REPAIR) {
-            recordRepairer.receiveFrame(sender, buffer, length);
+            damageBarrier.runStep(() -> recordRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement);
@@ -229,11 +233,12 @@ public final class Shard implements AutoCloseable {
                 <= settings.store().clockSkewBound().toMillis();
         raft.setLeadershipEligible(isWithinBound && !isDrained && siteSpace.getLocalLevel() == SpaceLevel.AVAILABLE);
         persistence.tick(clock.getMonotonicNanos());
+        damageBarrier.reportStoredDamage();
         raft.tick();
-        storeContext.tick();
-        replicator.tick();
+        damageBarrier.runStep(storeContext::tick);
+        damageBarrier.runStep(replicator::tick);
         announcer.tick();
-        recordRepairer.tick();
+        damageBarrier.runStep(recordRepairer::tick);
         if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
             siteSpace.sendReportIfDue();
         }
@@ -241,9 +246,9 @@ public final class Shard implements AutoCloseable {
 
     /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
     public void flush() {
-        recordRepairer.flush();
-        replicator.flush();
-        storeContext.flush();
+        damageBarrier.runStep(recordRepairer::flush);
+        damageBarrier.runStep(replicator::flush);
+        damageBarrier.runStep(storeContext::flush);
         raft.flush();
     }
 
@@ -281,6 +286,10 @@ public final class Shard implements AutoCloseable {
         return recordRepairer;
     }
 
+    public DamageBarrier getDamageBarrier() {
+        return damageBarrier;
+    }
+
     public SiteClock getSiteClock() {
         return siteClock;
     }
@@ -303,6 +312,17 @@ public final class Shard implements AutoCloseable {
             partitions[groupId] = partition;
             recordRepairer.addReplica(groupId, partition.getRecords());
             return partition;
+        }
+
+        @Override
+        public boolean isDamage(RuntimeException failure) {
+            return failure instanceof CorruptionException;
+        }
+
+        @Override
+        public void onStateDamaged(int groupId, String cause) {
+            storeContext.getStorage().getPartition(groupId).markDamaged(cause);
+            replicator.stopPartition(groupId);
         }
 
         @Override

@@ -26,7 +26,6 @@ import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.server.shard.ShardRunner;
 import io.twinsite.server.upgrade.VersionNegotiator;
-import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.compression.DictionaryRegistry;
 import java.security.SecureRandom;
@@ -180,9 +179,7 @@ final class NodeServer {
     private void haltNode(Throwable failure) {
         try {
             LOG.error("stopping after a fatal error", failure);
-            if (failure instanceof CorruptionException corruption) {
-                storage.recordCorruption(corruption);
-            }
+
         } finally {
             Runtime.getRuntime().halt(ServerMain.EXIT_FAILURE);
         }

@@ -12,6 +12,7 @@ import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.api.WriteEvidence;
 import io.twinsite.store.proposal.CommitListener;
+import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.repair.ReplicaRecords;
@@ -143,7 +144,14 @@ public final class Partition implements StateMachine {
     @Override
     public void onLeadershipAcquired(long term) {
         state.getClock().addProcessUptime(log.getRecoveredIndex());
-        leader = new PartitionLeader(state, log, records);
+        var leaderState = new LeaderState(state, log);
+        try {
+            leader = new PartitionLeader(leaderState, records);
+        } finally {
+            if (leader == null) {
+                leaderState.close();
+            }
+        }
     }
 
     @Override
@@ -182,7 +190,7 @@ public final class Partition implements StateMachine {
     }
 
     private boolean isServing() {
-        return leader != null && !log.isTransferringLeadership();
+        return leader != null && !log.isTransferringLeadership() && !log.isDamaged();
     }
 
     private PartitionLeader requireLeader() {

@@ -2,7 +2,7 @@ package io.twinsite.store;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
-import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
@@ -35,7 +35,6 @@ import io.twinsite.store.replication.TombstonePurger;
 import io.twinsite.store.shard.ShardContext;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.shard.StoreSettings;
-import io.twinsite.store.state.AppliedState;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -67,9 +66,9 @@ final class PartitionLeader {
     private final InboundStream inboundStream;
     private final OutboundStream outboundStream;
 
-    PartitionLeader(AppliedState committed, ReplicatedLog log, ReplicaRecords records) {
-        context = committed.getContext();
-        state = new LeaderState(committed, log);
+    PartitionLeader(LeaderState state, ReplicaRecords records) {
+        this.state = state;
+        context = state.getContext();
         replies = new Replies(state);
         clock = new PartitionClock(state);
         var documents = new DocumentWriter(state);
@@ -100,7 +99,8 @@ final class PartitionLeader {
                 firstHandshake);
         outboundStream =
                 new OutboundStream(state, identity, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
-        context.getBacklogBudget().addLeader(committed.getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
+        context.getBacklogBudget()
+                .addLeader(state.getCommitted().getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
         schedulePurges();
     }
 
@@ -142,6 +142,9 @@ final class PartitionLeader {
             executeRequest(request, callback);
         } catch (DamagedDocumentException _) {
             damageGuard.holdRequest(request, callback);
+        } catch (CorruptionException damage) {
+            state.reportDamage(damage);
+            callback.accept(Replies.NOT_LEADER);
         }
     }
 
@@ -178,6 +181,9 @@ final class PartitionLeader {
         } catch (DamagedDocumentException _) {
             damageGuard.holdRequest(get, callback);
             return;
+        } catch (CorruptionException damage) {
+            state.reportDamage(damage);
+            response = Replies.NOT_LEADER;
         }
         callback.accept(response);
     }

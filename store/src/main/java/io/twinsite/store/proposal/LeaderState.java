@@ -7,6 +7,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.compression.BodyDecoder;
 import io.twinsite.store.shard.ShardContext;
 import io.twinsite.store.shard.TimerQueue;
@@ -200,7 +201,7 @@ public final class LeaderState {
 
     /** Applies the oldest proposed entry and notifies its listeners. */
     public void commitEntry(long index, byte[] payload) {
-        var entry = proposedEntries.remove();
+        var entry = proposedEntries.element();
         if (entry.encodedBytes != payload.length) {
             throw new IllegalStateException(
                     "entries must commit in proposal order: index=%d, entryBytes=%d, expectedBytes=%d"
@@ -208,6 +209,8 @@ public final class LeaderState {
         }
         long oldLastSequence = committed.getHeader().getValue(HeaderField.LAST_SEQUENCE);
         committed.applyEntry(index, payload, entry.effects);
+        // An entry whose application meets damage stays, so that close answers its listeners.
+        proposedEntries.remove();
         for (var effect : entry.effects) {
             overlay.removeEffect(effect);
         }
@@ -216,8 +219,17 @@ public final class LeaderState {
             context.notifyMutationsCommitted(committed.getPartition());
         }
         for (var listener : entry.listeners) {
-            listener.onCommitted();
+            try {
+                listener.onCommitted();
+            } catch (CorruptionException damage) {
+                reportDamage(damage);
+            }
         }
+    }
+
+    /** Ends this leadership with the turn. No change that is not yet proposed takes effect. */
+    public void reportDamage(CorruptionException damage) {
+        log.reportDamage(String.valueOf(damage.getMessage()));
     }
 
     /** Ends the leadership and abandons the uncommitted entries. */
