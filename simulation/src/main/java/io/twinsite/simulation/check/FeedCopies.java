@@ -6,6 +6,7 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.api.Change;
 import io.twinsite.store.api.ChangeCursor;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ final class FeedCopies implements Invariant {
             if (history.isIntact(group.site())) {
                 try {
                     cluster.findLeader(group).ifPresent(this::readPage);
-                } catch (DamagedDocumentException _) {
+                } catch (DamagedDocumentException | DamagedPartitionException _) {
                     cluster.getScheduler().addCoverage("feed.damaged_pages", 1);
                 }
             }

@@ -49,7 +49,7 @@ public final class Quiescence {
                 && status.lockCount() + status.deferredCount() + status.missingBodyCount() == 0
                 && status.recoveryState() == RecoveryState.NONE
                 && listBusyStreams(leader).isEmpty()
-                && listMembers(cluster, leader).stream().allMatch(Replica::hasIntactDocuments);
+                && listMembers(cluster, leader).stream().allMatch(Replica::isIntact);
     }
 
     private static List<ReplicatorStatus.StreamStatus> listBusyStreams(Replica replica) {

@@ -141,6 +141,7 @@ public final class NodeProcess {
             }
             scheduler.addCoverage(
                     "repair.records", shard.getRecordRepairer().getStatus().repairedRecordCount());
+            scheduler.addCoverage("repair.replicas", shard.getRaft().getRepairCount());
             shard.close();
         }
         dictionaries.close();

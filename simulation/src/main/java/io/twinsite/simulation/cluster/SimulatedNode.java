@@ -5,6 +5,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.memory.MemoryDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,18 +106,23 @@ public final class SimulatedNode {
         disks.walDisk().flipRandomBit(scheduler.getRandom());
     }
 
-    /** Does what the server does after a storage failure. One that no fault explains is a bug, and ends the run. */
+    public void failLogSector() {
+        disks = new NodeDisks(disks.walDisk(), disks.engine(), true);
+        disks.walDisk().failRandomSector(scheduler.getRandom());
+    }
+
+    /** Does what the server does after an injected I/O error. Any other failure, damage included, is a bug and ends the run. */
     void haltProcess(StorageException failure) {
-        boolean isCorruption = failure instanceof CorruptionException;
-        if (!(isCorruption ? disks.hasFlippedBit() : hadDiskFault)) {
+        if (!hadDiskFault || failure instanceof CorruptionException || !isCausedByIo(failure)) {
             throw failure;
         }
         exitProcess();
-        if (isCorruption) {
-            disks = NodeDisks.createEmpty(cluster.getSettings());
-        }
-        scheduler.addCoverage(isCorruption ? "node.corruption_detected" : "node.halted_by_disk", 1);
+        scheduler.addCoverage("node.halted_by_disk", 1);
         scheduler.scheduleWithin(MAX_SUPERVISOR_DELAY, this::startIfEnabled);
+    }
+
+    private static boolean isCausedByIo(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof IOException || isCausedByIo(failure.getCause()));
     }
 
     private void startIfEnabled() {
