@@ -104,10 +104,8 @@ final class Leader {
             commitByQuorum();
         }
         replica.applyCommittedEntries(shard.leaderReplayBytes);
-        if (!isAcquired && replica.getAppliedIndex() >= termStartIndex) {
-            isAcquired = true;
-            replica.stateMachine.onLeadershipAcquired(replica.getTerm());
-            shard.host.onLeaderChanged(replica.groupId, shard.nodeId, replica.getTerm());
+        if (!isAcquired && replica.getAppliedIndex() >= termStartIndex && !replica.isDamaged()) {
+            acquireLeadership();
         }
         completeReads();
         long evictionLimit = shard.cacheBytes.isAvailable()
@@ -169,6 +167,18 @@ final class Leader {
         }
     }
 
+    private void acquireLeadership() {
+        isAcquired = true;
+        try {
+            replica.stateMachine.onLeadershipAcquired(replica.getTerm());
+        } catch (RuntimeException failure) {
+            replica.confineFailure(failure);
+            isAcquired = false;
+            return;
+        }
+        shard.host.onLeaderChanged(replica.groupId, shard.nodeId, replica.getTerm());
+    }
+
     private void commitByQuorum() {
         long quorumIndex = followers.findQuorumValue(log.getDurableIndex(), FollowerProgress::getQuorumIndex);
         if (quorumIndex >= termStartIndex) {
@@ -195,7 +205,7 @@ final class Leader {
         if (!reads.isEmpty()) {
             long confirmedRound =
                     followers.findQuorumValue(reads.getStartedRound(), FollowerProgress::getConfirmedReadRound);
-            reads.completeRequests(confirmedRound, replica.getAppliedIndex());
+            reads.completeRequests(confirmedRound, replica);
         }
     }
 }

@@ -174,6 +174,11 @@ public final class MultiRaft {
         }
     }
 
+    /** Returns the number of damaged replicas that were rebuilt since the start. */
+    public long getRepairCount() {
+        return shard.repairCount;
+    }
+
     /** While false, this shard hands over its leaderships and leads only groups that no other replica can lead. */
     public void setLeadershipEligible(boolean isEligible) {
         shard.setEligibleByHost(isEligible);

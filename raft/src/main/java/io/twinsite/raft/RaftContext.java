@@ -48,6 +48,8 @@ final class RaftContext {
 
     final ReturnPacer returnPacer = new ReturnPacer();
 
+    long repairCount;
+
     private final ReadBackRate readBackRate = new ReadBackRate();
     private final NodeClock clock;
     private long lastTickMillis;

@@ -16,6 +16,7 @@ final class RaftGroup implements ReplicatedLog {
     final Follower follower;
     final Election election;
     private final RaftContext shard;
+    private final LocalRebuild localRebuild;
     private final Runnable progressListener = this::onLogProgress;
     private @Nullable Leader leader;
     private @Nullable Long firstFollowedMillis;
@@ -30,6 +31,7 @@ final class RaftGroup implements ReplicatedLog {
         this.replica = new Replica(groupId, shard, shard.host.openStateMachine(groupId, this));
         this.recovery = new Recovery(replica, this::isAuthoritative);
         this.follower = new Follower(replica, recovery);
+        this.localRebuild = new LocalRebuild(replica, follower.snapshots);
         this.election = new Election(replica, recovery, this::becomeLeader);
         markDirty();
     }
@@ -191,6 +193,7 @@ final class RaftGroup implements ReplicatedLog {
         if (replica.isDamaged() && !replica.hasData() && !follower.snapshots.isActive()) {
             replica.discardData();
         }
+        localRebuild.tick();
         boolean hasLeader = follower.getLeaderId() != 0;
         boolean needsReports = hasLeader ? recovery.isRecovering() || replica.isMembershipUncertain() : !isRemoved();
         if (needsReports) {

@@ -21,6 +21,14 @@ public interface RaftHost {
         return List.of();
     }
 
+    /** Returns whether {@code failure}, which a state machine threw, means only that its stored state is damaged. */
+    default boolean isDamage(RuntimeException failure) {
+        return false;
+    }
+
+    /** Reports that a state machine must not be used until it is cleared or replaced. Its leadership ends with this turn. */
+    default void onStateDamaged(int groupId, String cause) {}
+
     /** Reports a newly committed membership, which need not contain the local node. */
     default void onMembershipChanged(int groupId, Membership membership) {}
 

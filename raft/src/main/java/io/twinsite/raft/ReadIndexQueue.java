@@ -29,11 +29,17 @@ final class ReadIndexQueue {
         return ++startedRound;
     }
 
-    void completeRequests(long confirmedRound, long appliedIndex) {
+    /** Confirms nothing on a damaged replica, whose state may be half updated. */
+    void completeRequests(long confirmedRound, Replica replica) {
         while (!requests.isEmpty()
+                && !replica.isDamaged()
                 && requests.getFirst().round() <= confirmedRound
-                && requests.getFirst().readIndex() <= appliedIndex) {
-            requests.removeFirst().callback().onReadIndex(true);
+                && requests.getFirst().readIndex() <= replica.getAppliedIndex()) {
+            try {
+                requests.removeFirst().callback().onReadIndex(true);
+            } catch (RuntimeException failure) {
+                replica.confineFailure(failure);
+            }
         }
     }
 

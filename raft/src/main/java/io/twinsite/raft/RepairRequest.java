@@ -41,7 +41,7 @@ final class RepairRequest {
             verification = replica.stateMachine.exportSnapshot();
             shard.snapshotExports.acquire(1);
         }
-        byte[] chunk = verification.readChunk(shard.settings.snapshotChunkBytes());
+        byte[] chunk = replica.readChunk(verification);
         if (chunk == null || chunk.length == 0) {
             releaseExport();
             expiryMillis = 0;

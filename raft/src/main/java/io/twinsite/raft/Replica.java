@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,8 +123,46 @@ final class Replica {
     }
 
     void markStateUnreadable(String cause) {
+        boolean wasUnreadable = isStateUnreadable;
         isStateUnreadable = true;
         markDamaged(cause);
+        if (!wasUnreadable) {
+            shard.host.onStateDamaged(groupId, cause);
+        }
+    }
+
+    /** Handles a failed call into the state machine: damage stops only this replica, and anything else is rethrown. */
+    void confineFailure(RuntimeException failure) {
+        if (!shard.host.isDamage(failure)) {
+            throw failure;
+        }
+        markStateUnreadable(String.valueOf(failure.getMessage()));
+    }
+
+    /** Returns the next chunk of {@code export}, which is empty if the export met damage. */
+    byte @Nullable [] readChunk(SnapshotExport export) {
+        try {
+            return export.readChunk(shard.settings.snapshotChunkBytes());
+        } catch (RuntimeException failure) {
+            confineFailure(failure);
+            return NO_PAYLOAD;
+        }
+    }
+
+    /** Empties the state machine and applies the log again, if {@code isStillNeeded} once that intent is durable. */
+    void restartFromFirstEntry(BooleanSupplier isStillNeeded) {
+        pendingClearCount++;
+        writeState();
+        shard.durability.runWhenDurable(() -> {
+            if (isStillNeeded.getAsBoolean()) {
+                appliedIndex = 0;
+                completeRepair();
+                completeClear();
+            } else {
+                pendingClearCount--;
+                writeState();
+            }
+        });
     }
 
     /** Discards the state machine's contents and starts to replace them. */
@@ -140,7 +179,7 @@ final class Replica {
         } else {
             resetLog(position);
         }
-        clearDamage();
+        completeRepair();
         detectMissingEntries();
     }
 
@@ -263,7 +302,11 @@ final class Replica {
                 return;
             }
             appliedIndex++;
-            stateMachine.apply(appliedIndex, entry.type() == LogEntry.COMMAND ? entry.payload() : NO_PAYLOAD);
+            try {
+                stateMachine.apply(appliedIndex, entry.type() == LogEntry.COMMAND ? entry.payload() : NO_PAYLOAD);
+            } catch (RuntimeException failure) {
+                confineFailure(failure);
+            }
         }
     }
 
@@ -350,6 +393,13 @@ final class Replica {
             damage = cause;
             shard.dirtyGroups.add(groupId);
         }
+    }
+
+    private void completeRepair() {
+        if (isDamaged()) {
+            shard.repairCount++;
+        }
+        clearDamage();
     }
 
     private void clearDamage() {

@@ -14,7 +14,7 @@ public interface StateMachine {
      */
     void apply(long index, byte[] payload);
 
-    /** Signals that this replica leads and has applied every entry of the earlier terms. */
+    /** Signals that this replica leads and has applied every entry of the earlier terms. If it throws, it does not lead. */
     void onLeadershipAcquired(long term);
 
     /** Ends a leadership that was acquired. Proposals that are not yet applied may or may not commit. */

@@ -53,6 +53,8 @@ class DamagedReplicaTest {
     @Test
     void blocksAndDiscardsNothingIfEveryReplicaIsDamaged() {
         cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
         cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).addLatentDamage());
 
         getStateMachine(2, 0).reportDamage();
@@ -63,6 +65,19 @@ class DamagedReplicaTest {
                 .allSatisfy(node -> assertThat(cluster.getStatus(node.nodeId, 0).blockedCause())
                         .isEqualTo(BlockedCause.DATA_DAMAGED));
         assertThat(cluster.findLeaderId(1)).isNotZero();
+    }
+
+    @Test
+    void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
+        long value = cluster.commitValues(0, 5);
+        cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
+
+        cluster.waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.raft.getRepairCount() == 1));
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.nodes)
+                .allSatisfy(
+                        node -> assertThat(cluster.getValues(node.nodeId, 0)).contains(value));
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.twinsite.storage.disk.DataDirectory;
 import io.twinsite.storage.disk.FileVolume;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.storage.wal.WalScrubber;
 import io.twinsite.storage.wal.WalService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ public final class NodeStorage {
     private final DataDirectory directory;
     private final DiskMonitor diskMonitor;
     private final WalService wal;
+    private final WalScrubber walScrubber;
     private final StorageEngine engine;
 
     private NodeStorage(DataDirectory directory, NodeConfig config) {
@@ -50,22 +52,19 @@ public final class NodeStorage {
             wal.close();
             throw e;
         }
+        walScrubber = wal.getLog().createScrubber();
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofVirtual().name("scrub-log").factory())
-                .scheduleWithFixedDelay(
-                        wal.getLog().createScrubber()::verifyNextRange,
-                        0,
-                        WAL_SCRUB_STEP_MILLIS,
-                        TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(walScrubber::verifyNextRange, 0, WAL_SCRUB_STEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Opens the node's data. A corrupt engine is set aside, and rebuilt from the log or the other replicas. */
+    /** Opens the node's data. An engine whose damage may cover every partition is set aside, and rebuilt by Raft. */
     static NodeStorage open(NodeConfig config) {
         var directory = DataDirectory.open(
                 config.dataDirectory(),
                 new DataDirectory.Identity(config.clusterId(), config.name().toString(), config.partitionCount()));
         try {
-            new CorruptionMarker(directory).throwIfPresent();
+
             return new NodeStorage(directory, config);
         } catch (CorruptionException e) {
             LOG.error(
@@ -104,6 +103,14 @@ public final class NodeStorage {
         return engine.getDiskBytes();
     }
 
+    public ScrubProgress getWalScrubProgress() {
+        return walScrubber.getProgress();
+    }
+
+    public ScrubProgress getKeyValueScrubProgress() {
+        return engine.getKeyValueScrubProgress();
+    }
+
     public long getWalStallMillis() {
         return wal.getCommitAgeMillis();
     }
@@ -118,9 +125,5 @@ public final class NodeStorage {
 
     StorageEngine getEngine() {
         return engine;
-    }
-
-    void recordCorruption(CorruptionException corruption) {
-        new CorruptionMarker(directory).writeCause(corruption);
     }
 }

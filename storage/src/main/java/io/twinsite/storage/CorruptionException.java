@@ -1,6 +1,6 @@
 package io.twinsite.storage;
 
-/** Reports stored data that is damaged or missing. The node must set its data aside and rebuild from its peers. */
+/** Reports stored data that is damaged or missing. Unless a subclass confines it, it may cover the whole engine. */
 public class CorruptionException extends StorageException {
     private static final long serialVersionUID = 1L;
 

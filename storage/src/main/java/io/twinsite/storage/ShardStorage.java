@@ -1,5 +1,6 @@
 package io.twinsite.storage;
 
+import java.util.SortedMap;
 import java.util.function.IntConsumer;
 
 /** One shard's view of the engine. Only that shard's thread may use it. */
@@ -14,6 +15,9 @@ public interface ShardStorage {
      * @throws StorageException if background work failed
      */
     void tick(long monotonicNanos, IntConsumer flushListener);
+
+    /** Returns the cause of each damaged partition's damage, by partition. Such a partition reopens with applied index 0. */
+    SortedMap<Integer, String> getDamagedPartitions();
 
     /** Makes everything written so far durable soon, without waiting for the flush interval. */
     void requestFlush();

@@ -15,6 +15,7 @@ import io.twinsite.server.peer.PeerLane;
 import io.twinsite.server.peer.PeerListener;
 import io.twinsite.server.peer.Sockets;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -95,6 +96,9 @@ public final class ShardRunner implements PeerListener {
             try {
                 result.complete(function.apply(shard));
             } catch (DamagedDocumentException e) {
+                result.completeExceptionally(e);
+            } catch (DamagedPartitionException e) {
+                shard.getDamageBarrier().reportDamage(e);
                 result.completeExceptionally(e);
             } catch (StorageException e) {
                 throw e;

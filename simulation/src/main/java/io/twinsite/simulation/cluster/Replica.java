@@ -6,6 +6,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.node.Shard;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.ConflictFilter;
@@ -60,9 +61,13 @@ public record Replica(GroupId group, SimulatedNode node, NodeProcess process, Pa
         try {
             listDocuments();
             return true;
-        } catch (DamagedDocumentException _) {
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
             return false;
         }
+    }
+
+    public boolean isIntact() {
+        return !node.getDisks().engine().store().hasDamagedValue() && hasIntactDocuments();
     }
 
     public List<ConflictRecord> listConflicts() {

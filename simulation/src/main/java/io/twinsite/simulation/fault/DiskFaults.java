@@ -9,6 +9,7 @@ import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEnvironment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,8 @@ import java.util.random.RandomGenerator;
 final class DiskFaults {
     private static final int MAX_OPERATIONS_BEFORE_ERROR = 40;
     private static final int MAX_SEGMENT_FAULTS = 32;
+    private static final int MAX_STORE_FAULTS = 4;
+    private static final Duration MAX_SCRUB_INTERVAL = Duration.ofSeconds(10);
     private static final int THRESHOLD_MARGIN_BYTES = 4 << 10;
 
     private final SimulatedCluster cluster;
@@ -30,6 +33,7 @@ final class DiskFaults {
     DiskFaults(SimulatedCluster cluster, Backups backups) {
         this.cluster = cluster;
         this.backups = backups;
+        scheduleScrub();
     }
 
     List<Fault> listFaults() {
@@ -39,6 +43,12 @@ final class DiskFaults {
                 new Fault("bit_flip", node -> loseData(List.of(node), SimulatedNode::flipLogBit)),
                 new Fault("segment_bit_flips", node -> damageSegments(node, MemoryDisk::flipRandomBit)),
                 new Fault("segment_read_errors", node -> damageSegments(node, MemoryDisk::failRandomSector)),
+                new Fault("rocksdb_damage", this::damageStore),
+                new Fault("rocksdb_damage_at_start", node -> loseData(List.of(node), this::damageRandomPartitions)),
+                new Fault(
+                        "rocksdb_damage_on_all_nodes",
+                        node -> damageAllStores(node.getId().site())),
+                new Fault("log_read_error", node -> loseData(List.of(node), SimulatedNode::failLogSector)),
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
                 new Fault("full_disk", node -> fillDisks(List.of(node))),
@@ -65,20 +75,69 @@ final class DiskFaults {
 
     // An old disk beside another lost one is undetectable, so a fault waits until the previous one is repaired.
     private Runnable loseData(List<SimulatedNode> nodes, Consumer<SimulatedNode> damage) {
-        Site site = nodes.getFirst().getId().site();
-        if (damagedNodes.getOrDefault(site, List.of()).stream()
-                .anyMatch(other -> !nodes.contains(other) && !isRecovered(other))) {
+        if (!tryRecordDamage(nodes)) {
             return Fault.SKIPPED;
         }
-        damagedNodes.put(site, nodes);
         nodes.forEach(SimulatedNode::cutPower);
         nodes.forEach(damage);
         return () -> nodes.forEach(SimulatedNode::startProcess);
     }
 
+    private boolean tryRecordDamage(List<SimulatedNode> nodes) {
+        Site site = nodes.getFirst().getId().site();
+        if (damagedNodes.getOrDefault(site, List.of()).stream()
+                .anyMatch(other -> !nodes.contains(other) && !isRecovered(other))) {
+            return false;
+        }
+        damagedNodes.put(site, nodes);
+        return true;
+    }
+
+    private Runnable damageStore(SimulatedNode node) {
+        if (!tryRecordDamage(List.of(node))) {
+            return Fault.SKIPPED;
+        }
+        damageRandomPartitions(node);
+        return Fault.NO_UNDO;
+    }
+
+    private void damageRandomPartitions(SimulatedNode node) {
+        var random = cluster.getScheduler().getRandom();
+        for (int count = random.nextInt(MAX_STORE_FAULTS); count >= 0; count--) {
+            node.getDisks()
+                    .engine()
+                    .store()
+                    .damageRandomValue(random.nextInt(cluster.getSettings().partitionCount()), random);
+        }
+    }
+
+    // Each partition is damaged on one node.
+    private Runnable damageAllStores(Site site) {
+        List<SimulatedNode> nodes = cluster.getNodes(site);
+        if (!nodes.stream().allMatch(this::isRecovered) || !tryRecordDamage(nodes)) {
+            return Fault.SKIPPED;
+        }
+        for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
+            nodes.get(partition % nodes.size())
+                    .getDisks()
+                    .engine()
+                    .store()
+                    .damageRandomValue(partition, cluster.getScheduler().getRandom());
+        }
+        return Fault.NO_UNDO;
+    }
+
+    private void scheduleScrub() {
+        cluster.getScheduler().scheduleWithin(MAX_SCRUB_INTERVAL, () -> {
+            cluster.getNodes().forEach(node -> node.getDisks().engine().store().scrubValues());
+            scheduleScrub();
+        });
+    }
+
     private boolean isRecovered(SimulatedNode node) {
         return node.getProcess() != null
                 && !node.getDisks().hasFlippedBit()
+                && !node.getDisks().engine().store().hasDamagedValue()
                 && cluster.getGroups().stream()
                         .filter(group -> group.site() == node.getId().site())
                         .allMatch(group -> isRecovered(node, group));

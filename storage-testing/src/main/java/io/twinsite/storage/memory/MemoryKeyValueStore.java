@@ -1,10 +1,11 @@
 package io.twinsite.storage.memory;
 
-import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
-import java.util.ArrayList;
+import io.twinsite.storage.keyvalue.PartitionDamage;
+import io.twinsite.storage.keyvalue.RecordedBatch;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A store whose committed state stands for the disk. */
@@ -22,6 +24,7 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     private static final byte[] DAMAGED = new byte[0];
 
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    private final PartitionDamage damage = new PartitionDamage();
     private Runnable waitListener = () -> {};
     private LongSupplier freeBytes = () -> Long.MAX_VALUE;
 
@@ -30,11 +33,32 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
         freeBytes = newFreeBytes;
     }
 
-    /** Makes the reads of one random value fail until it is replaced or deleted, if the store holds any. */
-    public synchronized void damageRandomValue(RandomGenerator random) {
-        if (!values.isEmpty()) {
-            damageValue(List.copyOf(values.keySet()).get(random.nextInt(values.size())));
+    /** Makes the reads of one random value of {@code partition} fail until it is replaced or deleted, if it has any. */
+    public synchronized void damageRandomValue(int partition, RandomGenerator random) {
+        // Drawing the key space first reaches the small ones as often as the large. The seed has a copy outside
+        // RocksDB.
+        var keysBySpace = values
+                .subMap(
+                        new KeySpace(partition, 0).getStartKey(),
+                        new KeySpace(partition, KeySpace.PARTITION_SPACE_COUNT).getStartKey())
+                .keySet()
+                .stream()
+                .collect(Collectors.groupingBy(KeySpace::getSpaceId, TreeMap::new, Collectors.toList()));
+        if (!keysBySpace.isEmpty()) {
+            List<byte[]> keys = List.copyOf(keysBySpace.values()).get(random.nextInt(keysBySpace.size()));
+            damageValue(keys.get(random.nextInt(keys.size())));
         }
+    }
+
+    public synchronized boolean hasDamagedValue() {
+        return values.containsValue(DAMAGED);
+    }
+
+    /** Reports every damaged value, as a pass of the scrub does. */
+    public synchronized void scrubValues() {
+        values.forEach((key, value) -> damage.runOrRecordDamage(() -> {
+            var _ = verifyValue(key, value);
+        }));
     }
 
     public synchronized void damageValue(byte[] key) {
@@ -65,14 +89,14 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     @Override
     public void commitBatch(Consumer<Batch> batchWriter) {
-        var batch = new DeferredBatch();
+        var batch = new RecordedBatch();
         batchWriter.accept(batch);
         waitListener.run();
         while (freeBytes.getAsLong() == 0 && !values.isEmpty()) {
             waitListener.run();
         }
         synchronized (this) {
-            batch.changes.forEach(Runnable::run);
+            batch.writeChanges(this);
         }
     }
 
@@ -95,6 +119,11 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     public synchronized Snapshot openSnapshot(int partition) {
         return copyValues(
                 values.subMap(new KeySpace(partition, 0).getStartKey(), new KeySpace(partition + 1, 0).getStartKey()));
+    }
+
+    @Override
+    public PartitionDamage getDamage() {
+        return damage;
     }
 
     void setWaitListener(Runnable listener) {
@@ -130,28 +159,10 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     private static byte[] verifyValue(byte[] key, byte[] value) {
         if (value == DAMAGED) {
-            throw new CorruptionException(
+            throw new DamagedPartitionException(
+                    KeySpace.ofKey(key).partition(),
                     "stored value is damaged: key=" + HexFormat.of().formatHex(key));
         }
         return value;
-    }
-
-    private final class DeferredBatch implements Batch {
-        final List<Runnable> changes = new ArrayList<>();
-
-        @Override
-        public void putValue(byte[] key, byte[] value) {
-            changes.add(() -> MemoryKeyValueStore.this.putValue(key, value));
-        }
-
-        @Override
-        public void deleteValue(byte[] key) {
-            changes.add(() -> MemoryKeyValueStore.this.deleteValue(key));
-        }
-
-        @Override
-        public void deleteRange(byte[] fromKey, byte[] toKey) {
-            changes.add(() -> MemoryKeyValueStore.this.deleteRange(fromKey, toKey));
-        }
     }
 }

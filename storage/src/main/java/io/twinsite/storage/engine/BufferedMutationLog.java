@@ -3,7 +3,7 @@ package io.twinsite.storage.engine;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Mutation;
-import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -317,8 +317,10 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
                 var record = cursor.readNext();
                 List<Mutation> chunk = record == null ? List.of() : MutationChunk.decodeMutations(record.value());
                 if (chunk.isEmpty() || chunk.getFirst().sequence() > sequence) {
-                    throw new CorruptionException("mutation log entry is missing: partition=%d, sequence=%d"
-                            .formatted(space.partition(), sequence));
+                    throw new DamagedPartitionException(
+                            space.partition(),
+                            "mutation log entry is missing: partition=%d, sequence=%d"
+                                    .formatted(space.partition(), sequence));
                 }
                 if (!consumer.test(chunk)) {
                     return false;

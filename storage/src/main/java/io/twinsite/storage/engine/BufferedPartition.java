@@ -2,6 +2,7 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotExport;
 import io.twinsite.storage.SnapshotImport;
@@ -21,6 +22,7 @@ final class BufferedPartition implements PartitionStorage {
     private final KeyValueStore store;
     private final byte[] stateKey;
     private final DocumentBackend.Documents documents;
+    private final BufferedTable spilledMutations;
     private final BufferedMutationLog mutationLog;
     private final BufferedTable[] tables = new BufferedTable[TABLE_COUNT];
     private final List<BufferedComponent> components = new ArrayList<>();
@@ -30,6 +32,7 @@ final class BufferedPartition implements PartitionStorage {
     private boolean isHeaderStale;
     private boolean isDirty;
     private boolean isImporting;
+    private boolean isPurgePending;
     private long appliedIndex;
     private long frozenIndex;
     private long durableIndex;
@@ -46,8 +49,8 @@ final class BufferedPartition implements PartitionStorage {
         this.stateKey = new KeySpace(partition, KeySpace.PARTITION_STATE).getStartKey();
         this.documents = backend.openDocuments(partition, store, unflushedBytes);
         var mutationSpace = new KeySpace(partition, KeySpace.MUTATIONS);
-        this.mutationLog = new BufferedMutationLog(
-                mutationSpace, new BufferedTable(mutationSpace, store, unflushedBytes), unflushedBytes);
+        this.spilledMutations = new BufferedTable(mutationSpace, store, unflushedBytes);
+        this.mutationLog = new BufferedMutationLog(mutationSpace, spilledMutations, unflushedBytes);
         Arrays.setAll(tables, tableId -> new BufferedTable(new KeySpace(partition, tableId), store, unflushedBytes));
         components.addAll(Arrays.asList(tables));
         components.add(documents);
@@ -113,7 +116,23 @@ final class BufferedPartition implements PartitionStorage {
     }
 
     @Override
+    public void markDamaged(String cause) {
+        if (!shard.isDamaged(partition)) {
+            shard.addDamage(partition, cause);
+            markDirty();
+            shard.requestFlush();
+        }
+    }
+
+    @Override
     public void clear() {
+        if (shard.isDamaged(partition)) {
+            // The components may not know what the store holds of them.
+            Arrays.stream(tables).forEach(BufferedTable::deleteKeySpace);
+            spilledMutations.deleteKeySpace();
+            isPurgePending = true;
+            shard.removeDamage(partition);
+        }
         components.forEach(BufferedComponent::clear);
         frozenIndex = 0;
         durableIndex = 0;
@@ -139,20 +158,32 @@ final class BufferedPartition implements PartitionStorage {
         shard.markDirty();
     }
 
-    /** Restores the state of the last flush. Discards an import that a crash interrupted. */
+    /** Restores the state of the last flush, unless it is damaged. Discards an import that a crash interrupted. */
     void loadState() {
-        byte[] state = store.getValue(stateKey);
-        if (state == null) {
-            return;
+        try {
+            byte[] state = shard.isDamaged(partition) ? null : store.getValue(stateKey);
+            if (state != null) {
+                readState(new ByteReader(state));
+            }
+        } catch (DamagedPartitionException damage) {
+            shard.addDamage(partition, String.valueOf(damage.getMessage()));
         }
-        var reader = new ByteReader(state);
-        isImporting = reader.readBoolean();
-        appliedIndex = reader.readVarLong();
-        durableIndex = appliedIndex;
-        header = reader.readBytes();
+    }
+
+    // A damaged state is stored as an unfinished import, which releases before 0.2.0 discard, plus one byte.
+    private void readState(ByteReader reader) {
+        boolean isIncomplete = reader.readBoolean();
+        long storedIndex = reader.readVarLong();
+        byte[] storedHeader = reader.readBytes();
         mutationLog.readState(reader);
-        if (isImporting) {
+        if (reader.hasRemaining()) {
+            shard.addDamage(partition, "an earlier run found damage: partition=" + partition);
+        } else if (isIncomplete) {
             clear();
+        } else {
+            appliedIndex = storedIndex;
+            durableIndex = storedIndex;
+            header = storedHeader;
         }
     }
 
@@ -163,16 +194,30 @@ final class BufferedPartition implements PartitionStorage {
             documents.freezeChanges(flush);
             return false;
         }
+        if (isPurgePending) {
+            isPurgePending = false;
+            flush.add(new FrozenChanges(this::deleteInternalSpaces, () -> {}));
+        }
         components.forEach(component -> component.freezeChanges(flush));
         var writer = new ByteWriter();
-        writer.writeBoolean(isImporting);
+        writer.writeBoolean(isImporting || shard.isDamaged(partition));
         writer.writeVarLong(appliedIndex);
         writer.writeBytes(getHeader());
         mutationLog.writeState(writer);
+        if (shard.isDamaged(partition)) {
+            writer.writeBoolean(true);
+        }
         flush.add(new FrozenChanges(
                 batch -> batch.putValue(stateKey, writer.toByteArray()), () -> durableIndex = frozenIndex));
         frozenIndex = appliedIndex;
         isDirty = false;
         return true;
+    }
+
+    private void deleteInternalSpaces(KeyValueStore.Batch batch) {
+        for (int spaceId = TABLE_COUNT; spaceId < KeySpace.PARTITION_SPACE_COUNT; spaceId++) {
+            var space = new KeySpace(partition, spaceId);
+            batch.deleteRange(space.getStartKey(), space.getEndKey());
+        }
     }
 }

@@ -6,7 +6,10 @@ import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
@@ -33,6 +36,7 @@ public final class BufferedShard implements ShardStorage {
     private final UnflushedBytes unflushedBytes = new UnflushedBytes();
     private final List<Runnable> nextFlushCallbacks = new ArrayList<>();
 
+    private final SortedMap<Integer, String> damageByPartition = new TreeMap<>();
     private @Nullable Flush runningFlush;
     private boolean isDirty;
     private boolean isFlushRequested;
@@ -65,12 +69,14 @@ public final class BufferedShard implements ShardStorage {
         for (int partition = shardIndex; partition < options.partitionCount(); partition += options.shardCount()) {
             partitions.add(new BufferedPartition(partition, this, store, backend, unflushedBytes));
         }
+        // Damage that is already known must not make a partition dirty, which would overwrite its stored state.
+        store.getDamage().drainDamage(this::hasPartition, (cause, partition) -> addDamage(partition, cause));
         partitions.forEach(BufferedPartition::loadState);
     }
 
     @Override
     public PartitionStorage getPartition(int partition) {
-        if (partition % options.shardCount() != shardIndex || partition >= options.partitionCount()) {
+        if (!hasPartition(partition)) {
             throw new IllegalArgumentException(
                     "partition is not in this shard: partition=%d, partitionCount=%d, shardIndex=%d, shardCount=%d"
                             .formatted(partition, options.partitionCount(), shardIndex, options.shardCount()));
@@ -84,6 +90,10 @@ public final class BufferedShard implements ShardStorage {
             throwIfFailed(runningFlush.commit);
             completeFlush(runningFlush, flushListener);
         }
+        store.getDamage()
+                .drainDamage(
+                        this::hasPartition,
+                        (cause, partition) -> getPartition(partition).markDamaged(cause));
         if ((backend.isFlushAwaited() || isDirty) && flushDeadlineNanos == Long.MAX_VALUE) {
             flushDeadlineNanos = monotonicNanos + options.flushInterval().toNanos();
         }
@@ -118,6 +128,27 @@ public final class BufferedShard implements ShardStorage {
     @Override
     public boolean isNearPressure() {
         return unflushedBytes.getByteCount() / (PRESSURE_FLUSH_MULTIPLE - 1) > options.flushBytes();
+    }
+
+    @Override
+    public SortedMap<Integer, String> getDamagedPartitions() {
+        return damageByPartition.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(damageByPartition);
+    }
+
+    boolean isDamaged(int partition) {
+        return damageByPartition.containsKey(partition);
+    }
+
+    void addDamage(int partition, String cause) {
+        damageByPartition.putIfAbsent(partition, cause);
+    }
+
+    void removeDamage(int partition) {
+        damageByPartition.remove(partition);
+    }
+
+    private boolean hasPartition(int partition) {
+        return partition % options.shardCount() == shardIndex && partition < options.partitionCount();
     }
 
     void markDirty() {

@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeySpace;
@@ -84,8 +85,16 @@ final class BufferedTable implements RecordTable, BufferedComponent {
     @Override
     public void clear() {
         // Range tombstones slow the store's reads, so an empty table writes none.
-        if (!scanRecords(new byte[0], null, 1, 1).isEmpty()) {
+        if (mayHaveRecords()) {
             deleteKeySpace();
+        }
+    }
+
+    private boolean mayHaveRecords() {
+        try {
+            return !scanRecords(new byte[0], null, 1, 1).isEmpty();
+        } catch (DamagedPartitionException _) {
+            return true;
         }
     }
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
  * Records RocksDB's last durable sequence number in a file of its own. RocksDB's recovery stops silently at the first
@@ -24,12 +26,7 @@ final class CommitMarker {
 
     void recordSequenceNumber(long sequenceNumber) {
         try {
-            Files.write(
-                    file,
-                    ByteBuffer.allocate(Long.BYTES).putLong(sequenceNumber).array(),
-                    CREATE,
-                    WRITE,
-                    DSYNC);
+            Files.write(file, encodeMarker(sequenceNumber), CREATE, WRITE, DSYNC);
         } catch (IOException exception) {
             throw new StorageException("cannot write commit marker: file=" + file, exception);
         }
@@ -37,9 +34,12 @@ final class CommitMarker {
 
     void verifySequenceNumber(long recoveredNumber) {
         try {
-            if (Files.exists(file) && Files.size(file) == Long.BYTES) {
-                long expectedNumber = ByteBuffer.wrap(Files.readAllBytes(file)).getLong();
-                if (recoveredNumber < expectedNumber) {
+            byte[] marker = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+            if (marker.length >= Long.BYTES) {
+                long expectedNumber = ByteBuffer.wrap(marker).getLong();
+                // Releases before 0.2.0 write no checksum. A damaged marker says nothing about the database.
+                boolean isValid = marker.length == Long.BYTES || Arrays.equals(marker, encodeMarker(expectedNumber));
+                if (isValid && recoveredNumber < expectedNumber) {
                     throw new CorruptionException(
                             "RocksDB lost a completed commit: sequenceNumber=%d, expected=%d, marker=%s"
                                     .formatted(recoveredNumber, expectedNumber, file));
@@ -48,5 +48,12 @@ final class CommitMarker {
         } catch (IOException exception) {
             throw new StorageException("cannot read commit marker: file=" + file, exception);
         }
+    }
+
+    private static byte[] encodeMarker(long sequenceNumber) {
+        var marker = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(sequenceNumber);
+        var checksum = new CRC32C();
+        checksum.update(marker.array(), 0, Long.BYTES);
+        return marker.putInt((int) checksum.getValue()).array();
     }
 }

@@ -17,7 +17,14 @@ public record KeySpace(int partition, int spaceId) {
     public static final int INDEX_JOURNAL = 21;
     public static final int FINGERPRINT_SEED = 22;
 
+    /** The key spaces below this ID hold a partition's state. */
+    public static final int PARTITION_SPACE_COUNT = FINGERPRINT_SEED;
+
     private static final int PREFIX_BYTES = 3;
+
+    public static KeySpace ofKey(byte[] key) {
+        return new KeySpace(Short.toUnsignedInt(ByteBuffer.wrap(key).getShort()), getSpaceId(key));
+    }
 
     public static int getSpaceId(byte[] key) {
         return key[PREFIX_BYTES - 1];

@@ -3,7 +3,10 @@ package io.twinsite.storage.keyvalue;
 import io.twinsite.storage.TableRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads an ordered map whose keys were built by {@link KeySpace}. */
+/**
+ * Reads an ordered map whose keys were built by {@link KeySpace}. A read that meets damage throws {@link
+ * io.twinsite.storage.DamagedPartitionException}.
+ */
 public interface KeyValueReader {
     byte @Nullable [] getValue(byte[] key);
 

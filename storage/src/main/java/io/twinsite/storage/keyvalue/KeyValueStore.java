@@ -1,5 +1,6 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.ScrubProgress;
 import java.util.function.Consumer;
 
 /** A thread-safe, durable, ordered map. */
@@ -9,6 +10,13 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
     /** Returns a point-in-time view of at least the key spaces of {@code partition}. */
     Snapshot openSnapshot(int partition);
+
+    /** Returns the damage that no read of a shard has reported. */
+    PartitionDamage getDamage();
+
+    default ScrubProgress getScrubProgress() {
+        return ScrubProgress.NOT_STARTED;
+    }
 
     long getDiskBytes();
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
@@ -64,6 +65,8 @@ public final class RocksConfiguration implements AutoCloseable {
     private final Cache blockCache;
     private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
     private final int[] familyIndexBySpace = new int[Byte.MAX_VALUE];
+    private boolean areCompactionsEnabled = true;
+    private boolean isReadOnly;
 
     /** Configures a default family, which holds the record tables, and a family for spilled mutations. */
     public RocksConfiguration(long blockCacheBytes) {
@@ -94,7 +97,7 @@ public final class RocksConfiguration implements AutoCloseable {
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTableFormatConfig(
-                        new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(bloomFilter));
+                        createTableConfig().setBlockCache(blockCache).setFilterPolicy(bloomFilter));
         for (int spaceId : spaceIds) {
             familyIndexBySpace[spaceId] = families.size();
         }
@@ -102,9 +105,39 @@ public final class RocksConfiguration implements AutoCloseable {
         return options;
     }
 
+    /** Returns the table format of every family. Unlike RocksDB's default checksum, CRC32C locates a flipped bit. */
+    public static BlockBasedTableConfig createTableConfig() {
+        return new BlockBasedTableConfig().setChecksumType(ChecksumType.kCRC32c);
+    }
+
     /** Returns the options for tuning. */
     public DBOptions getDatabaseOptions() {
         return databaseOptions;
+    }
+
+    /** Call it after adding the families. */
+    RocksConfiguration disableCompactions() {
+        areCompactionsEnabled = false;
+        families.forEach(family -> family.getOptions().setDisableAutoCompactions(true));
+        return this;
+    }
+
+    /** Opens the database for reading only, and lets a table file that does not open fail only the reads that need it. */
+    RocksConfiguration tolerateDamagedFiles() {
+        isReadOnly = true;
+        databaseOptions.setParanoidChecks(false).setCreateIfMissing(false).setCreateMissingColumnFamilies(false);
+        // A scan needs no filter, so damage to one loses nothing.
+        families.forEach(family ->
+                family.getOptions().setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(blockCache)));
+        return disableCompactions();
+    }
+
+    boolean areCompactionsEnabled() {
+        return areCompactionsEnabled;
+    }
+
+    boolean isReadOnly() {
+        return isReadOnly;
     }
 
     List<ColumnFamilyDescriptor> getFamilies() {

@@ -1,10 +1,12 @@
 package io.twinsite.storage.keyvalue;
 
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.MediaErrors;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +15,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -31,6 +36,8 @@ public class RocksStore implements KeyValueStore {
     private final Reader latestReader;
     private final SpaceReclaimer spaceReclaimer;
     private final CommitMarker commitMarker;
+    private final LostKeySpaces lostSpaces;
+    private final PartitionDamage damage = new PartitionDamage();
     private volatile boolean isSpaceScarce;
 
     @FunctionalInterface
@@ -43,14 +50,20 @@ public class RocksStore implements KeyValueStore {
         this.directory = directory;
         this.configuration = configuration;
         try {
-            database = RocksDB.open(
-                    configuration.getDatabaseOptions(), directory.toString(), configuration.getFamilies(), families);
+            DBOptions options = configuration.getDatabaseOptions();
+            database = TableBlocks.readCorrected(() -> configuration.isReadOnly()
+                    ? RocksDB.openReadOnly(options, directory.toString(), configuration.getFamilies(), families)
+                    : RocksDB.open(options, directory.toString(), configuration.getFamilies(), families));
         } catch (RocksDBException exception) {
             configuration.close();
             throw translateException(exception);
         }
         latestReader = new Reader(null);
         spaceReclaimer = new SpaceReclaimer(database);
+        if (!configuration.areCompactionsEnabled()) {
+            spaceReclaimer.suspendCompactions();
+        }
+        lostSpaces = new LostKeySpaces(directory);
         commitMarker = new CommitMarker(directory);
         try {
             commitMarker.verifySequenceNumber(database.getLatestSequenceNumber());
@@ -78,9 +91,11 @@ public class RocksStore implements KeyValueStore {
     @Override
     public void commitBatch(Consumer<Batch> batchWriter) {
         try (var batch = new WriteBatch()) {
-            batchWriter.accept(new BatchAdapter(batch));
+            var adapter = new BatchAdapter(batch);
+            batchWriter.accept(adapter);
             // RocksDB refuses writes after it has run out of space, and resumes by itself once there is some.
             DiskFull.retryWrite(EngineClock.SYSTEM, () -> runOperation(() -> writeDurably(database, batch, families)));
+            adapter.commitActions.forEach(Runnable::run);
         }
     }
 
@@ -94,6 +109,39 @@ public class RocksStore implements KeyValueStore {
         synchronized (commitMarker) {
             commitMarker.recordSequenceNumber(target.getLatestSequenceNumber());
         }
+    }
+
+    @Override
+    public PartitionDamage getDamage() {
+        return damage;
+    }
+
+    LostKeySpaces getLostSpaces() {
+        return lostSpaces;
+    }
+
+    /** Starts no more compactions, because one that meets damage makes RocksDB refuse writes. */
+    void suspendCompactions() {
+        spaceReclaimer.suspendCompactions();
+        var options = MutableColumnFamilyOptions.builder()
+                .setDisableAutoCompactions(true)
+                .build();
+        families.forEach(family -> runOperation(() -> database.setOptions(family, options)));
+    }
+
+    void flushMemtables() {
+        try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            runOperation(() -> database.flush(options, families));
+        }
+    }
+
+    /** Returns whether {@code failure} means that stored bytes are wrong, unreadable or missing. */
+    static boolean isDamage(Exception failure) {
+        Status status = failure instanceof RocksDBException exception ? exception.getStatus() : null;
+        String message = String.valueOf(failure.getMessage());
+        boolean isRead = status == null || message.contains("read");
+        return (status != null && status.getCode() == Status.Code.Corruption)
+                || (isRead && (MediaErrors.isCauseOf(failure) || message.contains("No such file or directory")));
     }
 
     @Override
@@ -115,6 +163,9 @@ public class RocksStore implements KeyValueStore {
 
     @Override
     public final void close() {
+        if (!database.isOwningHandle()) {
+            return;
+        }
         spaceReclaimer.close();
         latestReader.close();
         database.close();
@@ -134,13 +185,20 @@ public class RocksStore implements KeyValueStore {
     }
 
     private StorageException translateException(RocksDBException exception) {
-        Status status = exception.getStatus();
-        return status != null && status.getCode() == Status.Code.Corruption
+        return isDamage(exception)
                 ? new CorruptionException("RocksDB data is damaged: directory=" + directory, exception)
                 : new StorageException("RocksDB failed: directory=" + directory, exception);
     }
 
+    private StorageException translateReadException(RocksDBException exception, byte[] key) {
+        int partition = KeySpace.ofKey(key).partition();
+        return isDamage(exception)
+                ? new DamagedPartitionException(partition, "RocksDB data is damaged: partition=" + partition, exception)
+                : translateException(exception);
+    }
+
     private final class BatchAdapter implements Batch {
+        final List<Runnable> commitActions = new ArrayList<>();
         private final WriteBatch batch;
 
         BatchAdapter(WriteBatch batch) {
@@ -166,6 +224,7 @@ public class RocksStore implements KeyValueStore {
         public void deleteRange(byte[] fromKey, byte[] toKey) {
             runOperation(() -> batch.deleteRange(getFamily(fromKey), fromKey, toKey));
             spaceReclaimer.scheduleCompaction(getFamily(fromKey));
+            commitActions.add(() -> lostSpaces.onRangeDeleted(fromKey, toKey));
         }
 
         // Any change to a backlog may leave garbage in a blob file, which RocksDB's own compactions do not rewrite.
@@ -187,15 +246,17 @@ public class RocksStore implements KeyValueStore {
 
         @Override
         public byte @Nullable [] getValue(byte[] key) {
+            lostSpaces.throwIfLost(key);
             try {
-                return database.get(getFamily(key), readOptions, key);
+                return TableBlocks.readCorrected(() -> database.get(getFamily(key), readOptions, key));
             } catch (RocksDBException exception) {
-                throw translateException(exception);
+                throw translateReadException(exception, key);
             }
         }
 
         @Override
         public Cursor openCursor(byte[] fromKey, byte[] toKey) {
+            lostSpaces.throwIfLost(fromKey);
             // Backlogs and queues are scanned once. Filling the cache would cost the shard page faults and gain
             // nothing.
             return new IteratorCursor(new ReadOptions(readOptions).setFillCache(false), fromKey, toKey);
@@ -212,37 +273,62 @@ public class RocksStore implements KeyValueStore {
 
     private final class IteratorCursor implements Cursor {
         private final ReadOptions readOptions;
+        private final byte[] fromKey;
         private final Slice upperBound;
-        private final RocksIterator iterator;
-
-        // Advancing loads the next value, which may be large, so it waits until that value is requested.
-        private boolean isAtReturnedRecord;
+        private @Nullable RocksIterator iterator;
+        private @Nullable TableRecord lastRecord;
 
         IteratorCursor(ReadOptions readOptions, byte[] fromKey, byte[] toKey) {
-            this.readOptions = readOptions;
+            this.fromKey = fromKey;
             this.upperBound = new Slice(toKey);
-            this.iterator = database.newIterator(getFamily(fromKey), readOptions.setIterateUpperBound(upperBound));
-            iterator.seek(fromKey);
+            this.readOptions = readOptions.setIterateUpperBound(upperBound);
         }
 
         @Override
         public @Nullable TableRecord readNext() {
-            if (isAtReturnedRecord) {
-                iterator.next();
+            try {
+                return TableBlocks.readCorrected(this::advanceIterator) ? lastRecord : null;
+            } catch (RocksDBException exception) {
+                throw translateReadException(exception, fromKey);
             }
-            isAtReturnedRecord = iterator.isValid();
-            if (!isAtReturnedRecord) {
-                runOperation(iterator::status);
-                return null;
-            }
-            return new TableRecord(iterator.key(), iterator.value());
         }
 
         @Override
         public void close() {
-            iterator.close();
+            closeIterator();
             readOptions.close();
             upperBound.close();
+        }
+
+        // Advancing loads the next value, which may be large, so it waits until that value is requested.
+        private boolean advanceIterator() throws RocksDBException {
+            RocksIterator current = iterator;
+            if (current == null) {
+                current = database.newIterator(getFamily(fromKey), readOptions);
+                iterator = current;
+                current.seek(lastRecord == null ? fromKey : lastRecord.getSuccessorKey());
+            } else if (current.isValid()) {
+                current.next();
+            }
+            if (current.isValid()) {
+                lastRecord = new TableRecord(current.key(), current.value());
+                return true;
+            }
+            try {
+                current.status();
+                return false;
+            } catch (RocksDBException exception) {
+                // An iterator keeps its error, so a retry needs a new one.
+                closeIterator();
+                throw exception;
+            }
+        }
+
+        private void closeIterator() {
+            if (iterator != null) {
+                iterator.close();
+                iterator = null;
+            }
         }
     }
 }

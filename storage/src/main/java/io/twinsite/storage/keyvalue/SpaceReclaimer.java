@@ -43,6 +43,11 @@ final class SpaceReclaimer implements AutoCloseable {
         scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
+    /** Cancels the running compaction and all later ones. */
+    void suspendCompactions() {
+        options.setCanceled(true);
+    }
+
     void scheduleCompaction(ColumnFamilyHandle family) {
         if (scheduledFamilies.add(family)) {
             var _ = scheduler.schedule(() -> compactFamily(family), delayNanos, TimeUnit.NANOSECONDS);
@@ -51,7 +56,7 @@ final class SpaceReclaimer implements AutoCloseable {
 
     @Override
     public void close() {
-        options.setCanceled(true);
+        suspendCompactions();
         scheduler.close();
         options.close();
     }

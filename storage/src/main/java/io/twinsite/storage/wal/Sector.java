@@ -29,6 +29,13 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         return Math.ceilDiv(commitBytes, PAYLOAD_BYTES * SECTORS_PER_BLOCK) * SECTORS_PER_BLOCK;
     }
 
+    /** Returns a sector whose checksum has two wrong bits, which no correction explains. */
+    static Sector createDamaged(int index) {
+        var sector = new Sector(ByteBuffer.allocate(Disk.SECTOR_BYTES).putInt(SEGMENT_NUMBER_OFFSET, -1), 0, index);
+        sector.buffer().putInt(0, sector.computeChecksum() ^ 0b11);
+        return sector;
+    }
+
     static long getFilePosition(int sectorIndex) {
         return (long) sectorIndex * Disk.SECTOR_BYTES;
     }

@@ -1,5 +1,9 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.ScrubProgress;
+import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.Disk;
 import java.io.IOException;
 
 /**
@@ -10,6 +14,8 @@ public final class WalScrubber {
     private static final int SECTORS_PER_STEP = 512;
 
     private final SegmentSet segments;
+    private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
+    private int checkedSegmentCount;
     private int segmentNumber;
     private int nextSector;
 
@@ -17,11 +23,17 @@ public final class WalScrubber {
         this.segments = segments;
     }
 
+    public ScrubProgress getProgress() {
+        return tracker.getProgress();
+    }
+
     /** Verifies up to 256 KiB. */
     public void verifyNextRange() {
         WalSegment segment = segments.findSegment(segmentNumber);
         if (segment == null) {
             segmentNumber = 0;
+            checkedSegmentCount = 0;
+            tracker.completePass();
             return;
         }
         int firstSector = segment.getNumber() == segmentNumber ? nextSector : 0;
@@ -30,7 +42,11 @@ public final class WalScrubber {
         if (!isIntact(segment, firstSector, sectorCount) && segment.equals(segments.findSegment(segment.getNumber()))) {
             segments.recordDamage(segment.getNumber());
         }
+        long stepBytes = (long) sectorCount * Disk.SECTOR_BYTES;
+
+        tracker.recordStep(stepBytes, (double) checkedSegmentCount / Math.max(1, segments.getSegmentCount()));
         boolean isAtEnd = sectorCount < SECTORS_PER_STEP;
+        checkedSegmentCount += isAtEnd ? 1 : 0;
         segmentNumber = segment.getNumber() + (isAtEnd ? 1 : 0);
         nextSector = isAtEnd ? 0 : firstSector + sectorCount;
     }

@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFile;
+import io.twinsite.storage.disk.MediaErrors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,7 +106,24 @@ final class WalSegment implements Closeable {
                 term, type, isCovered ? extractPayload(sectors, bodyOffset, length) : readPayload(bodyOffset, length));
     }
 
+    /** Returns an unreadable sector as a damaged one. */
     List<Sector> readSectors(int firstSector, int sectorCount) throws IOException {
+        try {
+            return readAllSectors(firstSector, sectorCount);
+        } catch (IOException failure) {
+            if (!MediaErrors.isCauseOf(failure)) {
+                throw failure;
+            }
+            if (sectorCount == 1) {
+                return List.of(Sector.createDamaged(firstSector));
+            }
+            var sectors = new ArrayList<>(readSectors(firstSector, sectorCount / 2));
+            sectors.addAll(readSectors(firstSector + sectorCount / 2, sectorCount - sectorCount / 2));
+            return sectors;
+        }
+    }
+
+    private List<Sector> readAllSectors(int firstSector, int sectorCount) throws IOException {
         var buffer =
                 ByteBuffer.wrap(file.readBytes(Sector.getFilePosition(firstSector), sectorCount * Disk.SECTOR_BYTES));
         var sectors = new ArrayList<Sector>(sectorCount);

@@ -3,6 +3,7 @@ package io.twinsite.store.state;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.PartitionStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class Snapshots {
             public byte @Nullable [] readChunk(int targetBytes) {
                 try {
                     return export.hasNextChunk() ? export.readNextChunk(targetBytes) : null;
-                } catch (DamagedDocumentException _) {
+                } catch (DamagedDocumentException | ExpiredSnapshotException _) {
                     return new byte[0];
                 }
             }

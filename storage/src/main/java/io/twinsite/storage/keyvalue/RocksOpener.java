@@ -1,0 +1,142 @@
+package io.twinsite.storage.keyvalue;
+
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.StorageException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a node's database and its copies, and repairs the damage that keeps it from opening. */
+final class RocksOpener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksOpener.class);
+
+    private final RocksDirectories directories;
+    private final int partitionCount;
+    private final Supplier<RocksConfiguration> configurationFactory;
+    private final SeedFile seedFile;
+    private volatile byte @Nullable [] seed;
+
+    RocksOpener(RocksDirectories directories, int partitionCount, Supplier<RocksConfiguration> configurationFactory) {
+        this.directories = directories;
+        this.partitionCount = partitionCount;
+        this.configurationFactory = configurationFactory;
+        this.seedFile = new SeedFile(directories.current().resolveSibling("seed"));
+    }
+
+    /** Throws {@link CorruptionException} if a log or the manifest has more damage than flipped bits. */
+    RocksStore openAfterStart() {
+        directories.recoverFromCrash();
+        CurrentFile.repairFile(directories.current());
+        correctLogFiles();
+        try {
+            return openAndReadSeed();
+        } catch (CorruptionException damage) {
+            LOGGER.error(
+                    "RocksDB does not open, and its readable records will be copied: cause={}", damage.getMessage());
+            if (seed == null) {
+                seed = seedFile.readSeed();
+            }
+            copyWhileClosed();
+            return installCopy();
+        }
+    }
+
+    RocksStore openWithoutCompactions() {
+        return new RocksStore(directories.current(), configurationFactory.get().disableCompactions());
+    }
+
+    StoreCopy startCopy() {
+        directories.recoverFromCrash();
+        byte[] knownSeed = seed;
+        var target = new RocksStore(directories.getCopy(), configurationFactory.get());
+        if (knownSeed != null) {
+            target.commitBatch(batch -> batch.putValue(SeedFile.KEY, knownSeed));
+        }
+        return new StoreCopy(target, partitionCount);
+    }
+
+    /** Requires a complete copy, and both databases closed. */
+    RocksStore installCopy() {
+        directories.installCopy();
+        return openAndReadSeed();
+    }
+
+    /** Keeps the fingerprint seed outside the database, once that holds one. */
+    void backUpSeed(RocksStore store) {
+        if (seed == null) {
+            byte[] storedSeed = store.getValue(SeedFile.KEY);
+            if (storedSeed != null && !Arrays.equals(storedSeed, seedFile.readSeed())) {
+                seedFile.writeSeed(storedSeed);
+            }
+            seed = storedSeed;
+        }
+    }
+
+    private RocksStore openAndReadSeed() {
+        var store = new RocksStore(directories.current(), configurationFactory.get());
+        try {
+            backUpSeed(store);
+            return store;
+        } catch (StorageException exception) {
+            store.close();
+            throw exception;
+        }
+    }
+
+    private void copyWhileClosed() {
+        try (var source = openReadOnly()) {
+            try {
+                backUpSeed(source);
+            } catch (DamagedPartitionException _) {
+                // The engine notices a lost seed, and has none yet if it is new.
+            }
+            StoreCopy copy = startCopy();
+            try (var _ = copy.getTarget()) {
+                while (!copy.isComplete()) {
+                    copy.copyNextRecords(source);
+                }
+            }
+        }
+    }
+
+    // A torn last record is normal after a crash, and a correction could turn it into a wrong one. It is therefore
+    // tried only if the database has lost something.
+    private void correctLogFiles() {
+        List<RocksLogFile> invalidFiles = RocksLogFile.listFiles(directories.current()).stream()
+                .filter(file -> !isIntact(file))
+                .toList();
+        if (invalidFiles.isEmpty()) {
+            return;
+        }
+        try {
+            openReadOnly().close();
+        } catch (CorruptionException _) {
+            for (RocksLogFile file : invalidFiles) {
+                LOGGER.error(
+                        "a RocksDB log is damaged: file={}, corrected_bit_count={}",
+                        file.file(),
+                        file.correctFlippedBits());
+            }
+        }
+    }
+
+    private RocksStore openReadOnly() {
+        return new RocksStore(directories.current(), configurationFactory.get().tolerateDamagedFiles());
+    }
+
+    private static boolean isIntact(RocksLogFile file) {
+        try {
+            return file.isIntact(false);
+        } catch (IOException exception) {
+            String message = "cannot read a RocksDB log: file=" + file.file();
+            throw RocksStore.isDamage(exception)
+                    ? new CorruptionException(message, exception)
+                    : new StorageException(message, exception);
+        }
+    }
+}

@@ -1,0 +1,344 @@
+package io.twinsite.storage.keyvalue;
+
+import io.twinsite.files.Directories;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.ExpiredSnapshotException;
+import io.twinsite.storage.ScrubProgress;
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.TableRecord;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A RocksDB database that survives damage to its files. RocksDB can neither compact nor drop a damaged file, so a
+ * <em>salvage</em> copies the readable records into a new database, which replaces the old one. Reads and commits
+ * continue meanwhile. Only the partitions that lose records are reported as damaged.
+ */
+public final class SalvagingStore implements KeyValueStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SalvagingStore.class);
+    private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long RETRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** The free space that a copy leaves to the node's other files. */
+    private static final long MIN_FREE_BYTES = 256L << 20;
+
+    private final RocksOpener opener;
+    private final RocksDirectories directories;
+    private final RocksScrubber scrubber;
+    private final PartitionDamage damage = new PartitionDamage();
+    private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+    // Commits share commitLock, and a step of the copy excludes them. Reads share accessLock. Replacing the database
+    // takes commitLock and then accessLock.
+    private final ReadWriteLock commitLock = new ReentrantReadWriteLock(true);
+    private final ReadWriteLock accessLock = new ReentrantReadWriteLock();
+
+    private volatile RocksStore store;
+    private volatile @Nullable StoreCopy copy;
+    private volatile @Nullable String salvageCause;
+    private volatile @Nullable RuntimeException failure;
+    private volatile boolean isSpaceScarce;
+    private boolean isReopened;
+    private long nextScrubNanos = System.nanoTime();
+
+    /**
+     * Opens or creates the database. The caller must repeat {@link #runRound}.
+     *
+     * @throws CorruptionException if damage keeps it from opening and may cover every partition
+     */
+    public SalvagingStore(Path directory, int partitionCount, Supplier<RocksConfiguration> configurationFactory) {
+        directories = new RocksDirectories(directory);
+        opener = new RocksOpener(directories, partitionCount, configurationFactory);
+        scrubber = new RocksScrubber(directory, this::requestSalvage);
+        store = opener.openAfterStart();
+        store.getLostSpaces().reportSpaces(damage);
+    }
+
+    @Override
+    public byte @Nullable [] getValue(byte[] key) {
+        return readStore(() -> store.getValue(key));
+    }
+
+    @Override
+    public Cursor openCursor(byte[] fromKey, byte[] toKey) {
+        return new LockingCursor(() -> store.openCursor(fromKey, toKey));
+    }
+
+    @Override
+    public Snapshot openSnapshot(int partition) {
+        return readStore(() -> new ExpiringSnapshot(partition));
+    }
+
+    @Override
+    public void commitBatch(Consumer<Batch> batchWriter) {
+        // The writer may wait for other files, so it runs outside the lock.
+        var batch = new RecordedBatch();
+        batchWriter.accept(batch);
+        while (true) {
+            RocksStore attemptedStore = store;
+            try {
+                runLocked(commitLock.readLock(), () -> commitToAllStores(batch));
+                return;
+            } catch (CorruptionException refusal) {
+                runExclusively(() -> reopenStore(attemptedStore, refusal));
+            }
+        }
+    }
+
+    @Override
+    public PartitionDamage getDamage() {
+        return damage;
+    }
+
+    @Override
+    public ScrubProgress getScrubProgress() {
+        return scrubber.getProgress();
+    }
+
+    @Override
+    public long getDiskBytes() {
+        return store.getDiskBytes();
+    }
+
+    @Override
+    public void setSpaceScarce(boolean isScarce) {
+        isSpaceScarce = isScarce;
+        runLocked(accessLock.readLock(), () -> store.setSpaceScarce(isScarce));
+    }
+
+    /** Takes one step of the salvage or the scrub, and returns the nanoseconds to wait. One thread may call it. */
+    public long runRound() {
+        if (failure != null) {
+            return RETRY_INTERVAL_NANOS;
+        }
+        try {
+            return salvageCause == null ? continueScrub() : continueSalvage();
+        } catch (RuntimeException exception) {
+            LOGGER.error("cannot replace or verify RocksDB's files: directory={}", directories.current(), exception);
+            abandonCopy();
+            return RETRY_INTERVAL_NANOS;
+        }
+    }
+
+    @Override
+    public void close() {
+        abandonCopy();
+        runExclusively(this::closeStore);
+    }
+
+    private void requestSalvage(String cause) {
+        if (salvageCause == null) {
+            LOGGER.error("RocksDB is damaged, and its readable records will be copied: cause={}", cause);
+            salvageCause = cause;
+        }
+    }
+
+    private long continueScrub() {
+        if (store.getLostSpaces().isEmpty()) {
+            Directories.deleteRecursively(directories.getReplaced());
+        }
+        if (System.nanoTime() - nextScrubNanos >= 0) {
+            long delayNanos = scrubber.verifyNextFile();
+            nextScrubNanos = System.nanoTime() + delayNanos;
+        }
+        return Math.clamp(nextScrubNanos - System.nanoTime(), 0, POLL_INTERVAL_NANOS);
+    }
+
+    private long continueSalvage() {
+        StoreCopy runningCopy = copy;
+        long requiredBytes = MIN_FREE_BYTES + (runningCopy == null ? store.getDiskBytes() : 0);
+        long usableBytes = directories.current().toFile().getUsableSpace();
+        if (usableBytes < requiredBytes || isSpaceScarce) {
+            LOGGER.error(
+                    "a damaged RocksDB file cannot be replaced until the disk has room: free_bytes={}, required_bytes={}",
+                    usableBytes,
+                    requiredBytes);
+            abandonCopy();
+            return RETRY_INTERVAL_NANOS;
+        }
+        if (runningCopy == null) {
+            runLocked(accessLock.readLock(), () -> store.suspendCompactions());
+            StoreCopy newCopy = opener.startCopy();
+            runLocked(commitLock.writeLock(), () -> copy = newCopy);
+        } else if (!runningCopy.isComplete()) {
+            runLocked(commitLock.writeLock(), () -> runningCopy.copyNextRecords(store));
+        } else {
+            // Reads wait for the replacement, so it should have little of RocksDB's log to replay.
+            runningCopy.getTarget().flushMemtables();
+            runExclusively(() -> installCopy(runningCopy));
+        }
+        return 0;
+    }
+
+    private void installCopy(StoreCopy completeCopy) {
+        copy = null;
+        completeCopy.getTarget().close();
+        replaceStore(opener::installCopy);
+        isReopened = false;
+        salvageCause = null;
+        store.getLostSpaces().reportSpaces(damage);
+        scrubber.abandonPass();
+        nextScrubNanos = System.nanoTime();
+        LOGGER.warn("replaced RocksDB's damaged files: directory={}", directories.current());
+    }
+
+    private void abandonCopy() {
+        runLocked(commitLock.writeLock(), () -> {
+            StoreCopy abandonedCopy = copy;
+            copy = null;
+            if (abandonedCopy != null) {
+                abandonedCopy.getTarget().close();
+                directories.recoverFromCrash();
+            }
+        });
+    }
+
+    private void commitToAllStores(RecordedBatch batch) {
+        throwIfFailed();
+        store.commitBatch(batch::writeChanges);
+        StoreCopy runningCopy = copy;
+        if (runningCopy != null) {
+            runningCopy.getTarget().commitBatch(batch::writeChanges);
+        }
+        opener.backUpSeed(store);
+    }
+
+    // RocksDB refuses all writes after a compaction has met damage, until it is opened again.
+    private void reopenStore(RocksStore attemptedStore, CorruptionException refusal) {
+        throwIfFailed();
+        if (!attemptedStore.equals(store)) {
+            return;
+        }
+        if (isReopened) {
+            throw refusal;
+        }
+        requestSalvage(String.valueOf(refusal.getMessage()));
+        replaceStore(opener::openWithoutCompactions);
+        isReopened = true;
+    }
+
+    private void replaceStore(Supplier<RocksStore> storeFactory) {
+        closeStore();
+        try {
+            store = storeFactory.get();
+        } catch (RuntimeException exception) {
+            // Not a CorruptionException, because the next start can salvage a database that does not open.
+            failure = new StorageException("cannot reopen RocksDB: directory=" + directories.current(), exception);
+            throwIfFailed();
+        }
+    }
+
+    private void closeStore() {
+        openSnapshots.forEach(Snapshot::close);
+        store.close();
+    }
+
+    private void throwIfFailed() {
+        RuntimeException exception = failure;
+        if (exception != null) {
+            throw exception;
+        }
+    }
+
+    private <T extends @Nullable Object> T readStore(Supplier<T> read) {
+        accessLock.readLock().lock();
+        try {
+            throwIfFailed();
+            return read.get();
+        } catch (DamagedPartitionException exception) {
+            // A lost key space has no cause, and no damaged file.
+            if (exception.getCause() != null) {
+                requestSalvage(String.valueOf(exception.getMessage()));
+            }
+            throw exception;
+        } finally {
+            accessLock.readLock().unlock();
+        }
+    }
+
+    private void runExclusively(Runnable action) {
+        runLocked(commitLock.writeLock(), () -> runLocked(accessLock.writeLock(), action));
+    }
+
+    private static void runLocked(Lock lock, Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Keeps the database from being replaced until the thread that opened the cursor closes it. */
+    private final class LockingCursor implements Cursor {
+        private final Cursor cursor;
+
+        LockingCursor(Supplier<Cursor> cursorFactory) {
+            cursor = readStore(() -> {
+                Cursor openedCursor = cursorFactory.get();
+                accessLock.readLock().lock();
+                return openedCursor;
+            });
+        }
+
+        @Override
+        public @Nullable TableRecord readNext() {
+            return readStore(cursor::readNext);
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
+            accessLock.readLock().unlock();
+        }
+    }
+
+    /** A snapshot that ends when the database is replaced. */
+    private final class ExpiringSnapshot implements Snapshot {
+        private final int partition;
+        private final Snapshot snapshot;
+
+        ExpiringSnapshot(int partition) {
+            this.partition = partition;
+            this.snapshot = store.openSnapshot(partition);
+            openSnapshots.add(this);
+        }
+
+        @Override
+        public byte @Nullable [] getValue(byte[] key) {
+            return readStore(() -> requireSnapshot().getValue(key));
+        }
+
+        @Override
+        public Cursor openCursor(byte[] fromKey, byte[] toKey) {
+            return new LockingCursor(() -> requireSnapshot().openCursor(fromKey, toKey));
+        }
+
+        @Override
+        public void close() {
+            runLocked(accessLock.readLock(), () -> {
+                if (openSnapshots.remove(this)) {
+                    snapshot.close();
+                }
+            });
+        }
+
+        private Snapshot requireSnapshot() {
+            if (!openSnapshots.contains(this)) {
+                throw new ExpiredSnapshotException(partition);
+            }
+            return snapshot;
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.twinsite.storage.keyvalue;
+
+import io.twinsite.storage.BitErrors;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Corrects a flipped bit in a block of a table file, in place. A block of small records covers many partitions, so
+ * without this the flipped bits of three nodes could meet in one partition.
+ */
+final class TableBlocks {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableBlocks.class);
+
+    /** RocksDB names a damaged block only in its message. Type 1 is CRC32C. */
+    private static final Pattern CHECKSUM_MISMATCH =
+            Pattern.compile("block checksum mismatch: stored[^=]*= (?<checksum>\\d+), computed = \\d+, type = 1 +"
+                    + "in (?<file>.+?\\.sst) offset (?<offset>\\d+) size (?<size>\\d+)");
+
+    /** Bounds the probability that {@link BitErrors} mistakes other damage for one bit. */
+    private static final int MAX_BLOCK_BYTES = 32 << 10;
+
+    private static final int COMPRESSION_TYPE_BYTES = 1;
+
+    private TableBlocks() {}
+
+    /** An operation on RocksDB that changes nothing if it fails. */
+    @FunctionalInterface
+    interface Read<T extends @Nullable Object> {
+        T run() throws RocksDBException;
+    }
+
+    /** Runs {@code read}, and repeats it after each correction. */
+    static <T extends @Nullable Object> T readCorrected(Read<T> read) throws RocksDBException {
+        String previousMessage = null;
+        while (true) {
+            try {
+                return read.run();
+            } catch (RocksDBException failure) {
+                if (Objects.equals(failure.getMessage(), previousMessage) || !tryCorrectBlock(failure)) {
+                    throw failure;
+                }
+                previousMessage = failure.getMessage();
+            }
+        }
+    }
+
+    /** Returns whether the block that {@code failure} names is now intact. */
+    private static synchronized boolean tryCorrectBlock(Exception failure) {
+        var mismatch = CHECKSUM_MISMATCH.matcher(String.valueOf(failure.getMessage()));
+        if (!mismatch.find() || Long.parseLong(mismatch.group("size")) > MAX_BLOCK_BYTES) {
+            return false;
+        }
+        var path = Path.of(mismatch.group("file"));
+        long offset = Long.parseLong(mismatch.group("offset"));
+        var block = ByteBuffer.allocate(Integer.parseInt(mismatch.group("size")) + COMPRESSION_TYPE_BYTES);
+        try (var channel =
+                FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
+            if (channel.read(block, offset) != block.capacity()) {
+                return false;
+            }
+            var checksum = new CRC32C();
+            checksum.update(block.flip());
+            int syndrome = Integer.parseUnsignedInt(mismatch.group("checksum")) ^ (int) checksum.getValue();
+            // Another thread may have corrected the block since the failure.
+            if (syndrome == 0) {
+                return true;
+            }
+            if (!BitErrors.tryCorrectBit(block.rewind(), syndrome)
+                    || channel.write(block, offset) != block.capacity()) {
+                return false;
+            }
+            LOGGER.error("corrected a flipped bit in RocksDB: file={}, offset={}", path, offset);
+            return true;
+        } catch (IOException exception) {
+            LOGGER.warn("cannot correct a block of RocksDB: file={}, offset={}", path, offset, exception);
+            return false;
+        }
+    }
+}

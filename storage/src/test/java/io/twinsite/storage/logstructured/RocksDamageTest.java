@@ -1,0 +1,147 @@
+package io.twinsite.storage.logstructured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.PartitionModel;
+import io.twinsite.storage.ShardStorage;
+import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.keyvalue.RocksFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksDamageTest {
+    private static final int PARTITION_COUNT = 8;
+
+    /** A table that the model does not use. Its records give each partition blocks of its own. */
+    private static final int PADDING_TABLE_ID = 7;
+
+    @TempDir
+    private Path directory;
+
+    private final List<PartitionModel> models =
+            Stream.generate(PartitionModel::new).limit(PARTITION_COUNT).toList();
+    private StorageEngine engine;
+    private ShardStorage shard;
+
+    @BeforeEach
+    void fillPartitions() {
+        openEngine();
+        var random = new SplittableRandom(1);
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            byte[] padding = new byte[20_000];
+            random.nextBytes(padding);
+            shard.getPartition(partition).getTable(PADDING_TABLE_ID).putRecord(new byte[1], padding);
+            models.get(partition).applyEntries(shard.getPartition(partition), random, 600);
+        }
+        flushShard();
+    }
+
+    @AfterEach
+    void closeEngine() {
+        engine.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"default", "index"})
+    void confinesDamagedBlockToItsPartitions(String family) throws IOException {
+        engine.close();
+        Path file = RocksFiles.flushFamily(directory.resolve("rocksdb"), family);
+        RocksFiles.overwriteBytes(file, Files.size(file) / 2);
+
+        openEngine();
+        tickUntil(() -> Files.exists(directory.resolve("rocksdb/lost"))
+                && !shard.getDamagedPartitions().isEmpty());
+        restartEngine();
+
+        var damagedPartitions = shard.getDamagedPartitions().keySet();
+        assertThat(damagedPartitions).hasSizeBetween(1, 2);
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            if (damagedPartitions.contains(partition)) {
+                assertThat(shard.getPartition(partition).getAppliedIndex()).isZero();
+                importSnapshot(0, partition);
+            } else {
+                models.get(partition).assertMatches(shard.getPartition(partition));
+            }
+        }
+        flushShard();
+        tickUntil(() -> !Files.exists(directory.resolve("rocksdb.damaged")));
+        restartEngine();
+        assertThat(shard.getDamagedPartitions()).isEmpty();
+        damagedPartitions.forEach(partition -> models.getFirst().assertMatches(shard.getPartition(partition)));
+    }
+
+    @Test
+    void keepsOtherIndexesIfBlockWithFingerprintSeedIsDamaged() throws IOException {
+
+        engine.close();
+        Path file = RocksFiles.flushFamily(directory.resolve("rocksdb"), "default");
+        // The seed follows the records of partition 0, and shares a block with those of partition 1.
+        RocksFiles.overwriteBytes(file, Files.size(file) * 3 / (2 * PARTITION_COUNT));
+
+        openEngine();
+
+        assertThat(directory.resolve("rocksdb.damaged")).exists();
+        models.getLast().assertMatches(shard.getPartition(PARTITION_COUNT - 1));
+    }
+
+    @Test
+    void keepsPartitionDamagedAcrossRestartUntilItIsCleared() {
+        shard.getPartition(3).markDamaged("injected");
+        flushShard();
+
+        restartEngine();
+        assertThat(shard.getDamagedPartitions()).containsOnlyKeys(3);
+        shard.getPartition(3).clear();
+        flushShard();
+        restartEngine();
+
+        assertThat(shard.getDamagedPartitions()).isEmpty();
+        new PartitionModel().assertMatches(shard.getPartition(3));
+    }
+
+    private void importSnapshot(int sourcePartition, int targetPartition) {
+        try (var export = shard.getPartition(sourcePartition).openExport()) {
+            var snapshotImport = shard.getPartition(targetPartition).beginImport();
+            while (export.hasNextChunk()) {
+                snapshotImport.writeChunk(export.readNextChunk(4000));
+            }
+            snapshotImport.finishImport();
+        }
+    }
+
+    private void openEngine() {
+        engine = new LogStructuredEngine(directory, EngineOptions.createDefault(PARTITION_COUNT, 1));
+        shard = engine.getShard(0);
+    }
+
+    private void restartEngine() {
+        engine.close();
+        openEngine();
+    }
+
+    private void flushShard() {
+        var isDurable = new AtomicBoolean();
+        shard.getPartition(0).requestFlush(() -> isDurable.set(true));
+        tickUntil(isDurable::get);
+    }
+
+    private void tickUntil(BooleanSupplier condition) {
+        RocksFiles.waitUntil(() -> {
+            shard.tick(0, _ -> {});
+            return condition.getAsBoolean();
+        });
+    }
+}
