@@ -15,6 +15,8 @@ import java.util.function.BooleanSupplier;
  * experiments/restarted-replica-model checks the rule, and shows what breaks without each of its conditions.
  */
 final class Recovery {
+    private static final int EMPTY_GROUP_POLLS_PER_TIMEOUT = 4;
+
     final ReportTable reports;
     private final Replica replica;
     private final RaftContext shard;
@@ -75,7 +77,11 @@ final class Recovery {
      */
     void requestReports() {
         if (shard.getNowMillis() >= nextRequestMillis) {
-            nextRequestMillis = shard.getNowMillis() + shard.settings.electionTimeoutMillis();
+            // An empty group is started by a report that arrives once the host has found no holder.
+            nextRequestMillis = shard.getNowMillis()
+                    + (reports.isGroupEmpty()
+                            ? shard.settings.electionTimeoutMillis() / EMPTY_GROUP_POLLS_PER_TIMEOUT
+                            : shard.settings.electionTimeoutMillis());
             for (int nodeId : reports.findRequiredNodes()) {
                 replica.send(shard.peers.openPeer(nodeId), new ReportRequest());
             }

@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -23,7 +24,8 @@ final class CommitHistory implements Invariant {
     private final Scheduler scheduler;
     private final Map<GroupId, Positions> positionsByGroup = new HashMap<>();
     private final Map<DocumentId, DocumentHistory> documents = new LinkedHashMap<>();
-    private @Nullable Site disasterSite;
+    private @Nullable Disaster latestDisaster;
+    private long disasterNanos;
     private int disasterCount;
 
     private static final class Positions {
@@ -36,9 +38,19 @@ final class CommitHistory implements Invariant {
         this.scheduler = scheduler;
     }
 
-    void recordDisaster(Site site) {
-        disasterSite = site;
+    void recordDisaster(Disaster disaster) {
+        latestDisaster = disaster;
+        disasterNanos = scheduler.getNowNanos();
         disasterCount++;
+    }
+
+    /** Returns the time of the latest disaster. */
+    long getDisasterNanos() {
+        return disasterNanos;
+    }
+
+    boolean isLatestDisaster(Disaster.Kind kind) {
+        return latestDisaster != null && latestDisaster.kind() == kind;
     }
 
     int getDisasterCount() {
@@ -47,11 +59,11 @@ final class CommitHistory implements Invariant {
 
     /** Returns whether {@code site} has never gone backward; only then is its history recorded. */
     boolean isIntact(Site site) {
-        return site != disasterSite;
+        return latestDisaster == null || site != latestDisaster.site();
     }
 
     boolean areBothSitesIntact() {
-        return disasterSite == null;
+        return latestDisaster == null;
     }
 
     DocumentHistory getDocument(Site site, Key key) {

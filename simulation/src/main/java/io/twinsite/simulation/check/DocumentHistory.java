@@ -34,8 +34,12 @@ final class DocumentHistory {
 
     /** Returns the states that were current at some time during {@code operation}. */
     List<State> listStatesDuring(Operation operation) {
-        return states.subList(
-                Math.max(0, findLastIndex(state -> state.commitNanos() < operation.startNanos())), states.size());
+        return listStatesSince(operation.startNanos());
+    }
+
+    /** Returns the state that was current at {@code startNanos}, and all later ones. */
+    List<State> listStatesSince(long startNanos) {
+        return states.subList(Math.max(0, findLastIndex(state -> state.commitNanos() < startNanos)), states.size());
     }
 
     /** Returns the index of the state in which {@code version} was stored, or -1. */

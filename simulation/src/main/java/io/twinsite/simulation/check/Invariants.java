@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Site;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -11,11 +12,13 @@ import java.util.List;
 public final class Invariants implements Invariant {
     private final CommitHistory history;
     private final Routing routing;
+    private final RecoveryRecords recoveryRecords;
     private final List<Invariant> invariants;
 
     public Invariants(SimulatedCluster cluster) {
         history = new CommitHistory(cluster.getScheduler());
         routing = new Routing(cluster, history);
+        recoveryRecords = new RecoveryRecords(cluster, history);
         invariants = List.of(
                 new RaftSafety(history),
                 history,
@@ -27,6 +30,8 @@ public final class Invariants implements Invariant {
                 new LockDeadline(cluster, history),
                 new Convergence(cluster, history),
                 new FeedCopies(cluster, history),
+                new RecoveryReads(cluster.getScheduler(), history),
+                recoveryRecords,
                 routing);
     }
 
@@ -35,9 +40,10 @@ public final class Invariants implements Invariant {
         return routing.isComplete();
     }
 
-    /** Limits the checks to what is still promised once {@code site} has gone backward. */
-    public void recordDisaster(Site site) {
-        history.recordDisaster(site);
+    /** Limits the checks to what is still promised after {@code disaster}. */
+    public void recordDisaster(Disaster disaster) {
+        history.recordDisaster(disaster);
+        recoveryRecords.recordDisaster();
     }
 
     @Override

@@ -17,6 +17,15 @@ record MonotonicVersions(CommitHistory history) implements Invariant {
                 boolean isOrdered = state.kind() == Change.Kind.IMPORT
                         ? state.version().equals(previous.version())
                         : state.version().isNewerThan(previous.version());
+                Violation.checkThat(
+                        isOrdered
+                                || state.isDeleted()
+                                || states.subList(0, index).stream()
+                                        .noneMatch(earlier -> earlier.version().equals(state.version())),
+                        "rule 10: a deleted document was revived",
+                        id,
+                        previous,
+                        state);
                 Violation.checkThat(isOrdered || isExempt, "P2: a version is out of order", id, previous, state);
             }
         }

@@ -1,5 +1,7 @@
 package io.twinsite.simulation.fault;
 
+import io.twinsite.simulation.cluster.Disaster.Kind;
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Site;
 import io.twinsite.node.placement.PlacementOrder;
 import io.twinsite.node.placement.RecoveryPlanner;
@@ -19,6 +21,8 @@ import java.util.function.Consumer;
 final class Disasters {
     private static final Duration RECOVERY_DELAY = Duration.ofMillis(1200);
     private static final Duration CUT_DURATION_AFTER_RESTORE = Duration.ofSeconds(4);
+    private static final Duration MIN_DISASTER_INTERVAL = Duration.ofSeconds(6);
+    private static final int OVERRIDE_COUNT = 8;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -26,7 +30,8 @@ final class Disasters {
     private final DiskFaults diskFaults;
     private final PlacementFaults placement;
     private final Site site;
-    private final Consumer<Site> listener;
+    private final Consumer<Disaster> listener;
+    private long disasterNanos;
     private boolean hasOperator;
     private boolean hasRestoredDuringCut;
 
@@ -35,7 +40,7 @@ final class Disasters {
             Backups backups,
             DiskFaults diskFaults,
             PlacementFaults placement,
-            Consumer<Site> listener) {
+            Consumer<Disaster> listener) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.backups = backups;
@@ -45,14 +50,23 @@ final class Disasters {
         this.listener = listener;
     }
 
-    List<Fault> listFaults() {
-        return List.of(
+    /** Adds one kind of disaster to the {@code faults} of a run, or makes it the only fault. */
+    void addRandomFault(List<Fault> faults) {
+        var restoreWithLink = new Fault("site_restore_with_link", _ -> restoreSiteWithLink());
+        Fault fault = scheduler.pickElement(List.of(
+                restoreWithLink,
                 new Fault("majority_loss", _ -> stopTwoNodes()),
                 new Fault("two_empty_disks", _ -> wipeTwoNodes()),
-                new Fault("site_restore", _ -> restartSite(backups::restoreSite)),
+                new Fault("site_restore", _ -> restartSite(Kind.RESTORE, backups::restoreSite)),
                 new Fault("site_restore_during_cut", _ -> restoreSiteDuringCut()),
-                new Fault("site_wipe", _ -> wipeSite()),
-                new Fault("site_rebuild", _ -> rebuildPartition()));
+                new Fault("site_wipe", _ -> wipeSite(Kind.WIPE)),
+                new Fault("site_wipe_during_cut", _ -> wipeSiteDuringCut(Kind.WIPE)),
+                new Fault("site_wipe_with_override", _ -> wipeSiteDuringCut(Kind.WIPE_WITH_OVERRIDE)),
+                new Fault("site_rebuild", _ -> rebuildPartition())));
+        if (fault.equals(restoreWithLink)) {
+            faults.clear();
+        }
+        faults.add(fault);
     }
 
     /** Occurs once per run, and forces a recovery unless the nodes return first. */
@@ -60,7 +74,7 @@ final class Disasters {
         if (hasOperator) {
             return Fault.SKIPPED;
         }
-        recordDisaster();
+        recordDisaster(Kind.PARTIAL);
         List<SimulatedNode> nodes = pickTwoNodes();
         nodes.forEach(SimulatedNode::cutPower);
         scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), this::forceRecovery);
@@ -75,10 +89,44 @@ final class Disasters {
         return diskFaults.wipeNodes(pickTwoNodes());
     }
 
-    private Runnable wipeSite() {
+    private Runnable wipeSite(Kind kind) {
         // After a clock step, a disk from before the wipe can appear to hold the newer history.
         startOperator(() -> isAnyReplicaBlockedBy(BlockedCause.CONFLICTING_HISTORIES));
-        return restartSite(backups::wipeSite);
+        return restartSite(kind, backups::wipeSite);
+    }
+
+    private Runnable wipeSiteDuringCut(Kind kind) {
+        if (!isDisasterDue()) {
+            return Fault.SKIPPED;
+        }
+        Runnable healLink = cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != receiver.site());
+        Runnable startNodes = wipeSite(kind);
+        return () -> {
+            startNodes.run();
+            scheduler.scheduleAfter(CUT_DURATION_AFTER_RESTORE.toNanos(), healLink);
+            // Some of the overrides come after the cut, and interrupt a copy.
+            for (int count = 0; kind == Kind.WIPE_WITH_OVERRIDE && count < OVERRIDE_COUNT; count++) {
+                scheduler.scheduleWithin(CUT_DURATION_AFTER_RESTORE.multipliedBy(3).dividedBy(2), this::serveEmpty);
+            }
+        };
+    }
+
+    private void serveEmpty() {
+        new ProcessFaults(cluster).runOnLeader(cluster.getNodes(site).getFirst(), leader -> {
+            if (leader.partition().isLeader() && leader.partition().isAwaitingPeer()) {
+                scheduler.addCoverage("recovery.overrides", 1);
+                leader.partition().getOutboundStream().serveEmpty(() -> {});
+            }
+        });
+    }
+
+    private Runnable restoreSiteWithLink() {
+        return isDisasterDue() ? restartSite(Kind.RESTORE_WITH_LINK, backups::restoreSite) : Fault.SKIPPED;
+    }
+
+    /** Returns whether the site has had time to take writes since the start, and since the latest disaster. */
+    private boolean isDisasterDue() {
+        return scheduler.getNowNanos() - disasterNanos > MIN_DISASTER_INTERVAL.toNanos();
     }
 
     /**
@@ -94,19 +142,19 @@ final class Disasters {
                 cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != site && receiver.site() == site);
         backups.takeBackup();
         return () -> {
-            restartSite(backups::restoreLatestBackup).run();
+            restartSite(Kind.RESTORE, backups::restoreLatestBackup).run();
             scheduler.scheduleAfter(CUT_DURATION_AFTER_RESTORE.toNanos(), healLink);
         };
     }
 
-    private Runnable restartSite(Consumer<Site> diskReplacement) {
-        recordDisaster();
+    private Runnable restartSite(Kind kind, Consumer<Site> diskReplacement) {
+        recordDisaster(kind);
         diskReplacement.accept(site);
         return () -> cluster.getNodes(site).forEach(SimulatedNode::startProcess);
     }
 
     private Runnable rebuildPartition() {
-        recordDisaster();
+        recordDisaster(Kind.PARTIAL);
         return new ProcessFaults(cluster)
                 .runOnLeader(
                         cluster.getNodes(site).getFirst(),
@@ -124,7 +172,7 @@ final class Disasters {
     private void scheduleInspection(BooleanSupplier isRecoveryPermitted) {
         scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), () -> {
             int reportingCount =
-                    placement.collectReplicas(site).getReportingNodes().size();
+                    cluster.collectReplicas(site).getReportingNodes().size();
             if (reportingCount == cluster.getSettings().nodesPerSite() && isRecoveryPermitted.getAsBoolean()) {
                 forceRecovery();
             }
@@ -133,12 +181,12 @@ final class Disasters {
     }
 
     private void forceRecovery() {
-        SiteReplicas replicas = placement.collectReplicas(site);
+        SiteReplicas replicas = cluster.collectReplicas(site);
         if (replicas.getReportingNodes().isEmpty()) {
             return;
         }
         for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas)) {
-            recordDisaster();
+            recordDisaster(Kind.PARTIAL);
             placement.executeOrder(site, order);
         }
     }
@@ -157,8 +205,9 @@ final class Disasters {
         return nodes.subList(0, 2);
     }
 
-    private void recordDisaster() {
-        listener.accept(site);
+    private void recordDisaster(Kind kind) {
+        disasterNanos = scheduler.getNowNanos();
+        listener.accept(new Disaster(site, kind));
         diskFaults.recordDisaster(site);
     }
 }
