@@ -43,6 +43,7 @@ class SnapshotBackpressureTest implements NodeClock {
     void stopsAcceptingChunksWhileEngineIsUnderPressure() {
         List.of(1, 2, 3).forEach(this::startEmptyNode);
         runTicks(500);
+        nodes.get(1).shard().findPartition(0).getOutboundStream().serveEmpty(() -> {});
         for (int index = 0; index < 2000; index++) {
             var write =
                     new Request.Write(Key.of("key-" + index), new Update.Put(0, new byte[BODY_BYTES]), Condition.NONE);
