@@ -1,5 +1,6 @@
 package io.twinsite.node;
 
+import java.util.function.IntFunction;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
@@ -59,6 +60,7 @@ public final class Shard implements AutoCloseable {
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
+    private IntFunction<List<Integer>> holderFinder = _ -> List.of();
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -112,6 +114,11 @@ public final class Shard implements AutoCloseable {
                 raft.bootstrapGroup(partition, membership);
             }
         }
+    }
+
+    /** Sets the implementation of {@link RaftHost#findPossibleHolders}. Call it before the first frame arrives. */
+    public void setHolderFinder(IntFunction<List<Integer>> holderFinder) {
+        this.holderFinder = holderFinder;
     }
 
     /** Sets the nodes of both sites. */
@@ -302,6 +309,11 @@ public final class Shard implements AutoCloseable {
             partitions[groupId] = partition;
             recordRepairer.addReplica(groupId, partition.getRecords());
             return partition;
+        }
+
+        @Override
+        public List<Integer> findPossibleHolders(int groupId) {
+            return holderFinder.apply(groupId);
         }
 
         @Override

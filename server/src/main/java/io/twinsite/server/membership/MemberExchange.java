@@ -50,7 +50,7 @@ final class MemberExchange {
         return Collections.frequency(Blocking.mapConcurrently(nodes, this::tryExchange), true) > nodes.size() / 2;
     }
 
-    private boolean tryExchange(NodeId peer) {
+    boolean tryExchange(NodeId peer) {
         try {
             registry.mergeEntries(
                     exchange.callNode(peer, registry.getTable(), TIMEOUT).entries());

@@ -64,6 +64,7 @@ public final class MembershipService {
                 onRemoved.run();
             }
         });
+        startLoop("holder-reports", new HolderReportCollector(services, registry, exchange, control)::collectIfRequested);
         startLoop("placement", coordinator::runIfDue);
         Runtime.getRuntime().addShutdownHook(new Thread(drain::drainBeforeExit, "leadership-drain"));
     }

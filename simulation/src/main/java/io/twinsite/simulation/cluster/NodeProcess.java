@@ -77,6 +77,8 @@ public final class NodeProcess {
             close();
             throw failure;
         }
+        var holders = HolderReports.startCollecting(cluster, node, this, clock);
+        shards.forEach(shard -> shard.setHolderFinder(holders::findNodes));
         shards.forEach(this::scheduleTick);
         pollDisk();
     }

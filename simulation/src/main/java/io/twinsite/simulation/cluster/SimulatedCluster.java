@@ -1,5 +1,7 @@
 package io.twinsite.simulation.cluster;
 
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.node.FrameKind;
@@ -99,6 +101,20 @@ public final class SimulatedCluster {
                 .filter(replica ->
                         replica.partition().isLeader() && !replica.process().isPaused())
                 .max(Comparator.comparingLong(replica -> replica.partition().getAppliedIndex()));
+    }
+
+    /** Returns the reports of the nodes of {@code site} that are running and not paused. */
+    public SiteReplicas collectReplicas(Site site) {
+        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        for (SimulatedNode node : getNodes(site)) {
+            NodeProcess process = node.getProcess();
+            if (process != null && !process.isPaused()) {
+                var statuses = new ArrayList<GroupStatus>();
+                process.deliverToAllShards(shard -> statuses.addAll(SiteReplicas.listStatuses(shard.getRaft())));
+                statusesByNode.put(node.getId().number(), statuses);
+            }
+        }
+        return new SiteReplicas(settings.partitionCount(), statusesByNode);
     }
 
     /** Sets the listener that runs after every step in which a replica's applied index changed. */

@@ -1,5 +1,6 @@
 package io.twinsite.simulation.fault;
 
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Site;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
@@ -32,7 +33,7 @@ public final class FaultInjector {
     private boolean isStopped;
 
     /** {@code disasterListener} runs before a site goes backward as a whole. */
-    public FaultInjector(SimulatedCluster cluster, Consumer<Site> disasterListener, Consumer<String> logger) {
+    public FaultInjector(SimulatedCluster cluster, Consumer<Disaster> disasterListener, Consumer<String> logger) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.logger = logger;
@@ -47,8 +48,7 @@ public final class FaultInjector {
         double enabledShare = scheduler.getRandom().nextDouble(0.15, 0.8);
         faults.removeIf(_ -> !scheduler.drawBoolean(enabledShare));
         if (scheduler.drawBoolean(DISASTER_RUN_PROBABILITY)) {
-            faults.add(scheduler.pickElement(
-                    new Disasters(cluster, backups, diskFaults, placementFaults, disasterListener).listFaults()));
+            new Disasters(cluster, backups, diskFaults, placementFaults, disasterListener).addRandomFault(faults);
         }
     }
 

@@ -61,7 +61,7 @@ final class PlacementFaults {
     }
 
     private void executePlan(Site site) {
-        SiteReplicas replicas = collectReplicas(site);
+        SiteReplicas replicas = cluster.collectReplicas(site);
         var nodes = new TreeMap<Integer, PlacementNode>();
         for (SimulatedNode node : cluster.getNodes(site)) {
             int number = node.getId().number();
@@ -87,18 +87,5 @@ final class PlacementFaults {
             scheduler.addCoverage("placement." + order.action().name().toLowerCase(Locale.ROOT), 1);
             process.deliverInput(order.partition(), shard -> order.executeOn(shard.getRaft()));
         }
-    }
-
-    SiteReplicas collectReplicas(Site site) {
-        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
-        for (SimulatedNode node : cluster.getNodes(site)) {
-            NodeProcess process = node.getProcess();
-            if (process != null && !process.isPaused()) {
-                var statuses = new ArrayList<GroupStatus>();
-                process.deliverToAllShards(shard -> statuses.addAll(SiteReplicas.listStatuses(shard.getRaft())));
-                statusesByNode.put(node.getId().number(), statuses);
-            }
-        }
-        return new SiteReplicas(cluster.getSettings().partitionCount(), statusesByNode);
     }
 }
