@@ -94,6 +94,19 @@ class RestoredSiteTest {
     }
 
     @Test
+    void neverReadsPurgedDocumentWithLinkUp() {
+        Backup backup = createBackup();
+        restored.writeDocument("pallet", null);
+        pair.advanceTime(Duration.ofSeconds(5));
+        assertThat(intact.readDocuments()).isEmpty();
+
+        restored.restoreBackup(backup);
+
+        assertThat(pair.submitRepeatedly(restored, READ, Duration.ofSeconds(5)))
+                .containsOnly("OVERLOADED", "NOT_FOUND");
+    }
+
+    @Test
     void waitsOneSecondForHandshakeButNotWithUnconditionalWrites() {
         restoreWithLinkCut(true);
 

@@ -1,10 +1,10 @@
 package io.twinsite.simulation.check;
 
-import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;

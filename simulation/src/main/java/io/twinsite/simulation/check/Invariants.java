@@ -1,7 +1,7 @@
 package io.twinsite.simulation.check;
 
-import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Site;
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;

@@ -12,15 +12,18 @@ import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.api.Update;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Rule 10: an emptied site, and a restored one with its link, answers from nothing older than what the intact site held
- * at the time of the loss.
+ * Rule 10: an emptied site answers from nothing older than what the intact site held at the time of the loss, and a
+ * restored one with its link from nothing older than what both sites held.
  */
 final class RecoveryReads implements Invariant {
+    private static final Duration MAX_ACKNOWLEDGEMENT_DELAY = Duration.ofMillis(300);
+
     private final Scheduler scheduler;
     private final CommitHistory history;
     private final Map<DocumentId, Long> lastDeleteNanosByDocument = new HashMap<>();
@@ -45,19 +48,34 @@ final class RecoveryReads implements Invariant {
                         || history.isLatestDisaster(Disaster.Kind.RESTORE_WITH_LINK))) {
             return;
         }
-        List<State> states = history.getDocument(operation.site().getPeer(), operation.getKey())
-                .listStatesSince(history.getDisasterNanos());
+        List<State> states = listPermittedStates(operation.site(), operation.getKey());
         if (operation.response() instanceof Response.Found found) {
             checkVersion(operation, found.document().metadata().version(), states);
         } else if (operation.response() instanceof Response.LockGranted granted) {
             checkVersion(operation, granted.document().metadata().version(), states);
         } else if (reportsAbsence(operation)) {
             Violation.checkThat(
-                    states.stream().anyMatch(State::isDeleted) || mayHoldOwnDelete(operation.site(), operation.getKey()),
+                    states.stream().anyMatch(State::isDeleted)
+                            || mayHoldOwnDelete(operation.site(), operation.getKey()),
                     "rule 10: a site that went backward reported an existing document as absent",
                     operation,
                     states);
         }
+    }
+
+    // A restored site may lag as any site does, but not behind a write that had reached both sites.
+    private List<State> listPermittedStates(Site site, Key key) {
+        DocumentHistory intact = history.getDocument(site.getPeer(), key);
+        if (history.isLatestDisaster(Disaster.Kind.WIPE)) {
+            return intact.listStatesSince(history.getDisasterNanos());
+        }
+        DocumentHistory forgotten = history.getDocument(site, key);
+        long acknowledgedNanos = history.getDisasterNanos() - MAX_ACKNOWLEDGEMENT_DELAY.toNanos();
+        int firstIndex = intact.findLastIndex(state -> state.commitNanos() < history.getDisasterNanos()
+                && forgotten.findLastIndex(earlier ->
+                                earlier.version().equals(state.version()) && earlier.commitNanos() < acknowledgedNanos)
+                        >= 0);
+        return intact.getStates().subList(firstIndex, intact.getStates().size());
     }
 
     private void checkVersion(Operation operation, Version version, List<State> states) {

@@ -37,7 +37,8 @@ final class RecoveryRecords implements Invariant {
     }
 
     void recordDisaster() {
-        heldVersions.forEach((key, versions) -> getVersions(earlierVersions, key).addAll(versions));
+        heldVersions.forEach(
+                (key, versions) -> getVersions(earlierVersions, key).addAll(versions));
         heldVersions.clear();
     }
 
@@ -68,8 +69,8 @@ final class RecoveryRecords implements Invariant {
         do {
             ChangeCursor cursor = cursors.getOrDefault(replica.partition(), ChangeCursor.START);
             page = replica.getQueries().readChanges(cursor, Integer.MAX_VALUE);
-            page.changes().forEach(change -> getVersions(heldVersions, change.key())
-                    .add(change.version()));
+            page.changes()
+                    .forEach(change -> getVersions(heldVersions, change.key()).add(change.version()));
             cursors.put(replica.partition(), page.nextCursor());
         } while (page.hasMore());
     }
@@ -100,7 +101,9 @@ final class RecoveryRecords implements Invariant {
     private boolean wasSeen(Key key, Version version, Version survivor) {
         return getVersions(heldVersions, key).stream()
                 .anyMatch(held -> held.equals(version)
-                        || (held.isNewerThan(version) && survivor.isNewerThan(held) && isFromBeforeDisaster(key, held)));
+                        || (held.isNewerThan(version)
+                                && survivor.isNewerThan(held)
+                                && isFromBeforeDisaster(key, held)));
     }
 
     private boolean isFromBeforeDisaster(Key key, Version version) {

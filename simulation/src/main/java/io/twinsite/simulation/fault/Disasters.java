@@ -1,12 +1,12 @@
 package io.twinsite.simulation.fault;
 
-import io.twinsite.simulation.cluster.Disaster.Kind;
-import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.model.Site;
 import io.twinsite.node.placement.PlacementOrder;
 import io.twinsite.node.placement.RecoveryPlanner;
 import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.raft.GroupStatus.BlockedCause;
+import io.twinsite.simulation.cluster.Disaster;
+import io.twinsite.simulation.cluster.Disaster.Kind;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
@@ -106,7 +106,8 @@ final class Disasters {
             scheduler.scheduleAfter(CUT_DURATION_AFTER_RESTORE.toNanos(), healLink);
             // Some of the overrides come after the cut, and interrupt a copy.
             for (int count = 0; kind == Kind.WIPE_WITH_OVERRIDE && count < OVERRIDE_COUNT; count++) {
-                scheduler.scheduleWithin(CUT_DURATION_AFTER_RESTORE.multipliedBy(3).dividedBy(2), this::serveEmpty);
+                scheduler.scheduleWithin(
+                        CUT_DURATION_AFTER_RESTORE.multipliedBy(3).dividedBy(2), this::serveEmpty);
             }
         };
     }
@@ -120,8 +121,11 @@ final class Disasters {
         });
     }
 
+    /** Occurs once per run, because the checkers record a site's history only until its first disaster. */
     private Runnable restoreSiteWithLink() {
-        return isDisasterDue() ? restartSite(Kind.RESTORE_WITH_LINK, backups::restoreSite) : Fault.SKIPPED;
+        return disasterNanos == 0 && isDisasterDue()
+                ? restartSite(Kind.RESTORE_WITH_LINK, backups::restoreSite)
+                : Fault.SKIPPED;
     }
 
     /** Returns whether the site has had time to take writes since the start, and since the latest disaster. */

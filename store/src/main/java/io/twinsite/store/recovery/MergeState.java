@@ -31,9 +31,9 @@ public final class MergeState {
         return isRebuilding() && getReceiveStep() != MergeStep.WAITING;
     }
 
-    /** Returns whether this side went backward and has not applied all the other site's documents yet. */
+    /** Returns whether this side went backward and still merges. Purge markers can follow the other site's documents. */
     boolean isIncomplete() {
-        return isMerging() && !isIntactSide() && getReceiveStep() != MergeStep.DONE;
+        return isMerging() && !isIntactSide();
     }
 
     /** Returns whether the other site went backward and has not confirmed this side's documents yet. */

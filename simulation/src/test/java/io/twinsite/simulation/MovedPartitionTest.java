@@ -1,0 +1,71 @@
+package io.twinsite.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Site;
+import io.twinsite.raft.Membership;
+import io.twinsite.simulation.cluster.ClusterSettings;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.NodeDisks;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MovedPartitionTest {
+    private static final GroupId GROUP = new GroupId(Site.EAST, 0);
+    private static final Membership TARGET = Membership.ofVoters(List.of(4, 5, 6), 4);
+    private static final Duration STEP = Duration.ofMillis(100);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, 6));
+    private final List<SimulatedNode> initialMembers =
+            cluster.getNodes(Site.EAST).subList(0, 3);
+    private final List<SimulatedNode> holders = cluster.getNodes(Site.EAST).subList(3, 6);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyInitialMembersStartNoSecondHistory(boolean areHoldersStopped) {
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        movePartition();
+        long historyId = getLeader().getRaftStatus().historyId();
+        if (areHoldersStopped) {
+            holders.forEach(SimulatedNode::killProcess);
+        }
+
+        initialMembers.forEach(node -> node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings())));
+        initialMembers.forEach(SimulatedNode::startProcess);
+
+        for (int step = 0; step < 200; step++) {
+            if (step == 100) {
+                holders.forEach(SimulatedNode::startProcess);
+            }
+            scheduler.runFor(STEP);
+            assertThat(cluster.listReplicas(GROUP))
+                    .filteredOn(replica -> initialMembers.contains(replica.node()))
+                    .noneMatch(replica -> replica.getRaftStatus().hasData());
+        }
+        assertThat(getLeader().getRaftStatus().historyId()).isEqualTo(historyId);
+    }
+
+    private void movePartition() {
+        for (int step = 0; step < 200; step++) {
+            cluster.findLeader(GROUP)
+                    .ifPresent(leader -> leader.process()
+                            .deliverInput(
+                                    GROUP.partition(),
+                                    shard -> shard.getRaft().advanceMembership(GROUP.partition(), TARGET)));
+            scheduler.runFor(STEP);
+        }
+        assertThat(getLeader().getRaftStatus().membership()).isEqualTo(TARGET);
+    }
+
+    private Replica getLeader() {
+        return cluster.findLeader(GROUP).orElseThrow();
+    }
+}
