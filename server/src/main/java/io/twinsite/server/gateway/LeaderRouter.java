@@ -57,7 +57,7 @@ public final class LeaderRouter {
     }
 
     public static String describeMissingPartitions(Site site, Collection<Integer> partitions) {
-        return "leaders at %s are unreachable: partition_count=%d, first_partitions=%s"
+        return "leaders at %s are unreachable, or started empty and wait for the other site: partition_count=%d, first_partitions=%s"
                 .formatted(
                         site.getName(),
                         partitions.size(),

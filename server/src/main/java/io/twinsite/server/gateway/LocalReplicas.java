@@ -21,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -55,32 +56,49 @@ public final class LocalReplicas {
         });
     }
 
-    /** Queries {@code partition}; if this node does not lead it, the {@link LeaderRouter} retries the procedure. */
+    /**
+     * Queries {@code partition}. If this node does not lead it, or it started empty and waits for the other site, the
+     * {@link LeaderRouter} retries the procedure.
+     */
     public <T> T queryLeader(int partition, Function<PartitionQueries, T> query) {
         return visitLeader(partition, replica -> query.apply(replica.getQueries()));
     }
 
     /** Like {@link #queryLeader}, but {@code visitor} may also use the leader's state. */
     public <T> T visitLeader(int partition, Function<Partition, T> visitor) {
-        return requireNonNull(visitLeaders(List.of(partition), (_, replica) -> visitor.apply(replica))
+        return requireNonNull(visitReplicas(
+                        List.of(partition), LocalReplicas::canAnswerQueries, (_, replica) -> visitor.apply(replica))
                 .get(partition));
     }
 
-    /** Queries those of {@code partitions} that this node leads, which must be at least one. */
+    /** Queries those of {@code partitions} for which {@link #queryLeader} succeeds, which must be at least one. */
     public <T> SortedMap<Integer, T> queryLeaders(
             List<Integer> partitions, BiFunction<Integer, PartitionQueries, T> query) {
-        return visitLeaders(partitions, (partition, replica) -> query.apply(partition, replica.getQueries()));
+        return visitReplicas(
+                partitions,
+                LocalReplicas::canAnswerQueries,
+                (partition, replica) -> query.apply(partition, replica.getQueries()));
     }
 
-    /** Like {@link #queryLeaders}, but {@code visitor} may also submit requests. */
+    /** Like {@link #queryLeaders}, but also visits waiting partitions, and {@code visitor} may submit requests. */
     public <T> SortedMap<Integer, T> visitLeaders(List<Integer> partitions, BiFunction<Integer, Partition, T> visitor) {
+        return visitReplicas(partitions, Partition::isLeader, visitor);
+    }
+
+    // The answers of a waiting partition would report everything as absent.
+    private static boolean canAnswerQueries(Partition replica) {
+        return replica.isLeader() && !replica.isAwaitingPeer();
+    }
+
+    private <T> SortedMap<Integer, T> visitReplicas(
+            List<Integer> partitions, Predicate<Partition> filter, BiFunction<Integer, Partition, T> visitor) {
         var results = new TreeMap<Integer, T>();
         partitions.stream()
                 .collect(Collectors.groupingBy(this::getShardIndex))
                 .forEach((shardIndex, shardPartitions) -> {
                     var remaining = new ArrayDeque<>(shardPartitions);
                     while (!remaining.isEmpty()) {
-                        runTask(shardIndex, shard -> visitForTimeSlice(shard, remaining, visitor, results));
+                        runTask(shardIndex, shard -> visitForTimeSlice(shard, remaining, filter, visitor, results));
                     }
                 });
         if (results.isEmpty()) {
@@ -93,13 +111,14 @@ public final class LocalReplicas {
     private static <T> Map<Integer, T> visitForTimeSlice(
             Shard shard,
             Queue<Integer> partitions,
+            Predicate<Partition> filter,
             BiFunction<Integer, Partition, T> visitor,
             Map<Integer, T> results) {
         long startNanos = System.nanoTime();
         do {
             int partition = partitions.element();
             Partition replica = shard.findPartition(partition);
-            if (replica != null && replica.isLeader()) {
+            if (replica != null && filter.test(replica)) {
                 results.put(partition, visitor.apply(partition, replica));
             }
             partitions.remove();

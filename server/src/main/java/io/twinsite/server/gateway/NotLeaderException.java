@@ -5,6 +5,10 @@ final class NotLeaderException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     NotLeaderException() {
-        super("the last known leader no longer leads the partition", null, false, false);
+        super(
+                "the last known leader no longer leads the partition, or it started empty and waits for the other site",
+                null,
+                false,
+                false);
     }
 }

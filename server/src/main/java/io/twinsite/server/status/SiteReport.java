@@ -71,7 +71,7 @@ public final class SiteReport {
     }
 
     /** Returns the partitions that started empty and wait for the other site (rule 10). */
-    List<Integer> listWaitingPartitions() {
+    public List<Integer> listWaitingPartitions() {
         return getLedPartitions().stream()
                 .filter(LedPartition::awaitingPeer)
                 .map(LedPartition::partition)

@@ -88,6 +88,10 @@ final class Verification {
             obstacles.add("partitions at %s have no reachable leader: partition_count=%d"
                     .formatted(siteName, partitionCount - ledPartitions.size()));
         }
+        if (!site.listWaitingPartitions().isEmpty()) {
+            obstacles.add("partitions at %s started empty and wait for the other site: partition_count=%d"
+                    .formatted(siteName, site.listWaitingPartitions().size()));
+        }
         site.getUnreachableNodes().stream()
                 .filter(node -> ledPartitions.stream()
                         .anyMatch(partition -> partition.voters().contains(node.number())))
