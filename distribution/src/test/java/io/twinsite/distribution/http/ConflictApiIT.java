@@ -82,8 +82,10 @@ class ConflictApiIT {
     }
 
     @Test
-    void restoreRecreatesDeletedDocumentWithItsAttributes() {
-        CLUSTER.putDocument("west", "annotated", "{}");
+    void restoreRecreatesDeletedDocumentWithItsAttributesAndFlags() {
+        west.fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "annotated")
+                .setHeader("Document-Flags", "7")
+                .setBody("{}"));
         CLUSTER.waitForDocument("east", "annotated", "{}");
         CLUSTER.getLink().cutLink();
         east.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "annotated", "note").setBody("1"));
@@ -98,6 +100,10 @@ class ConflictApiIT {
         MetadataJson metadata = west.fetchJson(ApiRequest.get(ApiPaths.METADATA, "annotated"), MetadataJson.class);
         assertThat(metadata.deleted()).isFalse();
         assertThat(metadata.attributes()).containsOnlyKeys("note");
+        assertThat(west.sendRequest(ApiRequest.get(ApiPaths.DOCUMENT, "annotated"))
+                        .headers()
+                        .firstValue("Document-Flags"))
+                .contains("7");
     }
 
     @Test

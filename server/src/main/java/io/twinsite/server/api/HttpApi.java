@@ -47,7 +47,8 @@ public final class HttpApi {
         routes.addAll(new VerdictRoutes(services, router, replicas, documents).getRoutes());
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
         routes.addAll(new ConflictRoutes(site, services.clock(), conflictLog).getRoutes());
-        routes.addAll(new RestoreRoutes(site, documents, conflictLog).getRoutes());
+        routes.addAll(
+                new RestoreRoutes(site, services.storage().getClusterVersion(), documents, conflictLog).getRoutes());
         routes.addAll(new ChangeFeedRoutes(services, router, replicas).getRoutes());
         routes.addAll(new StatusRoutes(services, statusCollector, health).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());

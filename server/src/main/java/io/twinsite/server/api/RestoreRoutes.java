@@ -2,6 +2,7 @@ package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -29,11 +30,13 @@ import java.util.Locale;
 /** The endpoint that writes a conflict's loser back as a new, conditional write at this site. */
 final class RestoreRoutes {
     private final Site localSite;
+    private final ClusterVersion clusterVersion;
     private final DocumentGateway documents;
     private final ConflictLog conflictLog;
 
-    RestoreRoutes(Site localSite, DocumentGateway documents, ConflictLog conflictLog) {
+    RestoreRoutes(Site localSite, ClusterVersion clusterVersion, DocumentGateway documents, ConflictLog conflictLog) {
         this.localSite = localSite;
+        this.clusterVersion = clusterVersion;
         this.documents = documents;
         this.conflictLog = conflictLog;
     }
@@ -92,7 +95,7 @@ final class RestoreRoutes {
         }
     }
 
-    private static Update createUpdate(ConflictRecord conflict, Attributes currentAttributes) {
+    private Update createUpdate(ConflictRecord conflict, Attributes currentAttributes) {
         if (conflict.loserDeleted()) {
             return new Update.Delete();
         }
@@ -100,7 +103,13 @@ final class RestoreRoutes {
         if (content.userAttributes().equals(Attributes.EMPTY)) {
             return new Update.Put(content.flags(), content.body());
         }
-        var edits = new ArrayList<AttributeEdit>();
+        if (!clusterVersion.isActive(ClusterVersion.V2)) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "a loser with attributes can be restored once every node is upgraded: cluster_version="
+                            + clusterVersion.getActiveVersion());
+        }
+        var edits = new ArrayList<>(List.of(AttributeEdit.ofFlags(content.flags())));
         currentAttributes.toMap().keySet().forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
         content.userAttributes()
                 .toMap()

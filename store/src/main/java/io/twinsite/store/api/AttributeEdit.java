@@ -19,7 +19,10 @@ public record AttributeEdit(Operation operation, String path, String json, boole
         UPSERT,
         INSERT,
         REPLACE,
-        REMOVE
+        REMOVE,
+
+        /** Replaces the document's flags with the integer in {@code json}. Needs cluster version 2. */
+        SET_FLAGS
     }
 
     /** Returns whether the edit changes a site-local attribute. */
@@ -29,6 +32,10 @@ public record AttributeEdit(Operation operation, String path, String json, boole
 
     public static AttributeEdit ofUpsert(String path, String json) {
         return new AttributeEdit(Operation.UPSERT, path, json, true, false);
+    }
+
+    public static AttributeEdit ofFlags(int flags) {
+        return new AttributeEdit(Operation.SET_FLAGS, "flags", Integer.toString(flags), false, false);
     }
 
     public static AttributeEdit ofRemove(String path) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.Attributes;
+import io.twinsite.model.Content;
 import io.twinsite.store.api.AttributeEdit;
 import io.twinsite.store.api.AttributeEdit.Operation;
 import io.twinsite.store.api.AttributePath;
@@ -31,10 +32,12 @@ final class AttributeEditor {
     private final SortedMap<String, String> userJsonByName;
     private final SortedMap<String, String> localJsonByName;
     private final long newCas;
+    private int flags;
     private int editIndex;
 
-    AttributeEditor(Attributes userAttributes, Attributes localAttributes, long newCas) {
-        this.userJsonByName = userAttributes.toMap();
+    AttributeEditor(Content content, Attributes localAttributes, long newCas) {
+        this.flags = content.flags();
+        this.userJsonByName = content.userAttributes().toMap();
         this.localJsonByName = localAttributes.toMap();
         this.newCas = newCas;
     }
@@ -63,6 +66,10 @@ final class AttributeEditor {
         }
     }
 
+    int getFlags() {
+        return flags;
+    }
+
     Attributes getUserAttributes() {
         return Attributes.fromMap(userJsonByName);
     }
@@ -72,6 +79,10 @@ final class AttributeEditor {
     }
 
     private void applyEdit(AttributeEdit edit) throws RequestException, JsonProcessingException {
+        if (edit.operation() == Operation.SET_FLAGS) {
+            flags = Integer.parseInt(edit.json());
+            return;
+        }
         var names = AttributePath.parse(edit.path());
         String name = names.getFirst();
         var jsonByName = Attributes.isLocalName(name) ? localJsonByName : userJsonByName;

@@ -152,11 +152,11 @@ public final class LocalWriter {
                     ErrorCode.FORBIDDEN,
                     "an importer may change only the local attributes of an existing document: key=" + key);
         }
-        var editor = new AttributeEditor(base.userAttributes(), current.localAttributes(), cas);
+        var editor = new AttributeEditor(base, current.localAttributes(), cas);
         editor.applyEdits(edit.edits());
         var content = body == null
-                ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
-                : bodyEncoder.encodeContent(base.flags(), body, editor.getUserAttributes());
+                ? new Content(editor.getFlags(), base.encoding(), base.body(), editor.getUserAttributes())
+                : bodyEncoder.encodeContent(editor.getFlags(), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
     }
 

@@ -26,7 +26,8 @@ final class DeferredWriteCodec {
             AttributeEdit.Operation.UPSERT,
             AttributeEdit.Operation.INSERT,
             AttributeEdit.Operation.REPLACE,
-            AttributeEdit.Operation.REMOVE);
+            AttributeEdit.Operation.REMOVE,
+            AttributeEdit.Operation.SET_FLAGS);
 
     private DeferredWriteCodec() {}
 
