@@ -1,14 +1,14 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.protocol.http.MemberState;
-import java.util.Map;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.placement.PossibleHolders;
+import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Supplies {@link PossibleHolders} with the replica reports of this site's members. */
 final class HolderReportCollector {

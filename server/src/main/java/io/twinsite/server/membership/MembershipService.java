@@ -64,7 +64,8 @@ public final class MembershipService {
                 onRemoved.run();
             }
         });
-        startLoop("holder-reports", new HolderReportCollector(services, registry, exchange, control)::collectIfRequested);
+        startLoop(
+                "holder-reports", new HolderReportCollector(services, registry, exchange, control)::collectIfRequested);
         startLoop("placement", coordinator::runIfDue);
         Runtime.getRuntime().addShutdownHook(new Thread(drain::drainBeforeExit, "leadership-drain"));
     }

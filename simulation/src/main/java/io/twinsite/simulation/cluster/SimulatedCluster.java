@@ -1,13 +1,13 @@
 package io.twinsite.simulation.cluster;
 
-import io.twinsite.raft.GroupStatus;
-import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.node.FrameKind;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.Shard;
 import io.twinsite.node.placement.InitialPlacement;
+import io.twinsite.node.placement.SiteReplicas;
+import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.Membership;
 import io.twinsite.store.Partition;
 import java.util.ArrayList;

@@ -1,7 +1,6 @@
 package io.twinsite.simulation.fault;
 
 import io.twinsite.simulation.cluster.Disaster;
-import io.twinsite.model.Site;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
