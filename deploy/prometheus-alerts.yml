@@ -1,4 +1,5 @@
 # Prometheus alerting rules. They expect a scrape job named "twinsite"; see docs/monitoring.md.
+# An unknown figure is NaN, which would make a sum NaN; the comparison inside each sum drops it.
 groups:
   - name: twinsite
     rules:
@@ -59,7 +60,7 @@ groups:
           runbook: docs/runbook.md#replica_recovering
 
       - alert: TwinsiteLinkStalled
-        expr: sum by (site) (twinsite_replication_stalled_streams) > 0
+        expr: sum by (site) (twinsite_replication_stalled_streams > 0) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -67,7 +68,7 @@ groups:
           runbook: docs/runbook.md#link_stalled
 
       - alert: TwinsiteReplicationPaused
-        expr: sum by (site) (twinsite_replication_paused_streams) > 0
+        expr: sum by (site) (twinsite_replication_paused_streams > 0) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -89,6 +90,13 @@ groups:
         annotations:
           summary: "Replication from {{ $labels.site }} is {{ $value | humanizeDuration }} behind."
           runbook: docs/runbook.md#replication_lagging
+
+      - alert: TwinsiteSitesMerging
+        expr: sum by (site) (twinsite_replication_merging_partitions > 0) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions at {{ $labels.site }} are merging their full state with the other site."
+          runbook: docs/runbook.md#sites_merging
 
       - alert: TwinsiteClockSkew
         expr: abs(twinsite_node_clock_skew_seconds) > 5 or abs(twinsite_site_clock_skew_seconds) > 5
@@ -160,6 +168,36 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is full."
           runbook: docs/runbook.md#disk_full
+
+      - alert: TwinsiteDataDamaged
+        expr: twinsite_damaged_records > twinsite_lost_records or twinsite_damaged_replicas > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has damaged data that is not yet repaired."
+          runbook: docs/runbook.md#data_damaged
+
+      - alert: TwinsiteDataRepaired
+        expr: increase(twinsite_repaired_records_total[1h]) > 0 or increase(twinsite_repaired_replicas_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has repaired damaged data; its disk may be failing."
+          runbook: docs/runbook.md#data_damaged
+
+      - alert: TwinsiteDataLost
+        expr: max by (site) (twinsite_lost_records) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Documents at {{ $labels.site }} have no reachable intact copy."
+          runbook: docs/runbook.md#data_lost
+
+      - alert: TwinsiteScrubOverdue
+        expr: twinsite_scrub_segments_unverified_seconds > 604800
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has not completed a scrub for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#scrub_overdue
 
       - alert: TwinsiteOverloaded
         expr: rate(twinsite_store_overload_refusals_total[5m]) > 0

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictJson;
@@ -82,10 +83,9 @@ class ConflictApiIT {
     }
 
     @Test
-    void restoreRecreatesDeletedDocumentWithItsAttributesAndFlags() {
-        west.fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "annotated")
-                .setHeader("Document-Flags", "7")
-                .setBody("{}"));
+    void restoreRecreatesDeletedDocumentWithItsAttributes() {
+        west.fetchBytes(
+                ApiRequest.put(ApiPaths.DOCUMENT, "annotated").setBody("{}").setHeader(ApiHeaders.DOCUMENT_FLAGS, "7"));
         CLUSTER.waitForDocument("east", "annotated", "{}");
         CLUSTER.getLink().cutLink();
         east.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "annotated", "note").setBody("1"));
@@ -102,8 +102,8 @@ class ConflictApiIT {
         assertThat(metadata.attributes()).containsOnlyKeys("note");
         assertThat(west.sendRequest(ApiRequest.get(ApiPaths.DOCUMENT, "annotated"))
                         .headers()
-                        .firstValue("Document-Flags"))
-                .contains("7");
+                        .firstValue(ApiHeaders.DOCUMENT_FLAGS))
+                .hasValue("7");
     }
 
     @Test

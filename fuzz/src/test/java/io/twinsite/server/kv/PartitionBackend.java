@@ -3,6 +3,7 @@ package io.twinsite.server.kv;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.kv.ClusterMap;
@@ -101,13 +102,13 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     }
 
     @Override
-    public long getMapRevision() {
-        return 0;
+    public MapRevision getMapRevision() {
+        return new MapRevision(MapRevision.FIRST_EPOCH, 0);
     }
 
     @Override
     public ClusterMap createClusterMap() {
-        return new ClusterMap(0, false, List.of(), List.of(), new int[] {ClusterMap.NO_LEADER});
+        return new ClusterMap(getMapRevision(), false, List.of(), List.of(), new int[] {ClusterMap.NO_LEADER});
     }
 
     @Override

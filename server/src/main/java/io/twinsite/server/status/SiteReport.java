@@ -79,7 +79,7 @@ public final class SiteReport {
     }
 
     /** Returns whether the leader of every partition answered. */
-    boolean isComplete() {
+    public boolean isComplete() {
         return leaders.size() == partitionCount;
     }
 
@@ -126,6 +126,8 @@ public final class SiteReport {
                 sumPartitions(PartitionStatus::conflictCount),
                 ReplicationEstimates.summarizeReplication(this),
                 ClockSummaries.summarizeSite(this),
+                DamageSummaries.countLostDocuments(this),
+                DamageSummaries.listLostDocuments(this),
                 worstPartitions,
                 nodes);
     }

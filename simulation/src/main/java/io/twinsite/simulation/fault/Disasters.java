@@ -189,7 +189,7 @@ final class Disasters {
         if (replicas.getReportingNodes().isEmpty()) {
             return;
         }
-        for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas)) {
+        for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas, node -> "rack-" + node)) {
             recordDisaster(Kind.PARTIAL);
             placement.executeOrder(site, order);
         }

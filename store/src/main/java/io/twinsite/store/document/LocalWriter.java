@@ -19,6 +19,7 @@ import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.shard.StoreCounter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a client's write at the moment when it lands (rules 1 and 6). A failed write has no effect. */
@@ -152,11 +153,12 @@ public final class LocalWriter {
                     ErrorCode.FORBIDDEN,
                     "an importer may change only the local attributes of an existing document: key=" + key);
         }
-        var editor = new AttributeEditor(base, current.localAttributes(), cas);
+        var editor = new AttributeEditor(base.userAttributes(), current.localAttributes(), cas);
         editor.applyEdits(edit.edits());
         var content = body == null
-                ? new Content(editor.getFlags(), base.encoding(), base.body(), editor.getUserAttributes())
-                : bodyEncoder.encodeContent(editor.getFlags(), body, editor.getUserAttributes());
+                ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
+                : bodyEncoder.encodeContent(
+                        Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
     }
 

@@ -18,6 +18,7 @@ import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.LockStatus;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
 import io.twinsite.store.api.Verdict;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.testing.Reply;
@@ -55,6 +56,43 @@ class LockTest {
     @Test
     void issuesPositiveTokenAboveTheLatestPossibleTimestamp() {
         assertThat(token).isGreaterThan(HybridClock.getNextTimestamp(0, Long.MAX_VALUE) + (1L << 57));
+    }
+
+    @Test
+    void countsQueuedWritesInEachReadAcrossFailover() {
+        assertThat(east.getDocument(KEY).queuedWriteCount()).isZero();
+
+        east.executeRequest(createPut(KEY, "first"));
+        east.executeRequest(createPut(KEY, "second"));
+        east.failOver(0);
+        assertThat(east.getDocument(KEY).queuedWriteCount()).isEqualTo(2);
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+        assertThat(east.getDocument(KEY).queuedWriteCount()).isZero();
+    }
+
+    @Test
+    void countsQueuedWriteUntilItsLandingCommits() {
+        east.executeRequest(createPut(KEY, "deferred"));
+        east.submitRequest(new Request.Unlock(KEY, token));
+
+        var read = east.submitRequest(new Request.Get(KEY, true));
+        east.confirmReads();
+
+        assertThat(read.getResponse()).isInstanceOfSatisfying(Response.Found.class, found -> {
+            assertThat(found.document().metadata().version()).isEqualTo(original.version());
+            assertThat(found.queuedWriteCount()).isOne();
+        });
+    }
+
+    @Test
+    void landsDeferredEditWithItsFlags() {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("note", "1")), new byte[] {1}, false, 7);
+        east.executeRequest(new Request.Write(KEY, edit, Condition.ofCas(original.cas())));
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        assertThat(east.getDocument(KEY).document().content().flags()).isEqualTo(7);
     }
 
     @Test
