@@ -21,9 +21,9 @@ RocksDB has its own threads and file access, so an ordered map replaces it. `Roc
 
 | Mutant | Fails |
 |---|---|
-| No sync of segment data | 60 of 60 seeds of `PowerLossTest` |
-| No sync of the segment directory | 60 of 60 |
-| Reclamation after any one shard's flush | 20 of 60 |
+| No sync of segment data | 80 of 80 seeds of `PowerLossTest` |
+| No sync of the segment directory | 80 of 80 |
+| Reclamation after any one shard's flush | 39 of 80 |
 | No sync of a RocksDB commit | `RocksDurabilityTest` |
 
 The first version exhausted a 3 GiB heap, because the simulator kept a reference to every ended process and its engine.
@@ -33,6 +33,17 @@ The first version exhausted a 3 GiB heap, because the simulator kept a reference
 Sorting leaves a segment with only its live records. Such a file holds no garbage, so compaction never chose it:
 `EngineAgingTest` exceeded its file limit on day 9. Segments below a quarter of the full size are now merged, eight at a
 time and smallest first. A threshold of one half would bound the files more tightly, but rewrite more data.
+
+## Collection on a full node
+
+A compaction needs space before it frees any, and its sources stay until every shard has flushed. Three faults followed:
+the target of 1.5 left a seventh of the data deleted and nothing freed; a copy that met ENOSPC waited on the only thread
+that deletes files; and nothing limited the copies while a snapshot retained their sources. A full node now has a target of
+1.02, pending copies get a quarter of the usable space, and a copy without space is dropped. One copy per flush would be
+simpler, but frees only 3.5 MiB per 10 s at 10% garbage (calculated). The first version exceeded the quarter (209 of 197 kB),
+because several rounds ran between two measurements of the free space.
+
+## The backlog
 
 Each minute's compaction of a growing backlog added one blob file, however small. They are now rewritten once there are
 more than 32 plus one per 8 MiB, which limits the rewriting to about 8 MiB per added file.

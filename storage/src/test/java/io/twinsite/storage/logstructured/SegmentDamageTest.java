@@ -1,5 +1,7 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.segment.RecordCodec;
+import java.lang.foreign.MemorySegment;
 import static io.twinsite.storage.PartitionModel.createDocument;
 import static io.twinsite.storage.PartitionModel.scanAllPages;
 import static io.twinsite.storage.logstructured.SimulatedEngine.OPTIONS;
@@ -179,6 +181,28 @@ class SegmentDamageTest {
         assertThat(findFiles(intactPrefix)).containsExactly(FILE_NAME);
         assertThat(pollPositions()).isEqualTo(getPositions(List.of(damaged)));
         assertOnlyDamaged(List.of(damaged));
+    }
+
+    @Test
+    void reportsValidRecordThatIndexDoesNotExpect() throws IOException {
+        engine.close();
+        var newDisks = EngineDisks.createEmpty();
+        engine = new SimulatedEngine(newDisks, SimulatedEngine.SEGMENT_BYTES, new ClusterVersion(ClusterVersion.V1));
+        Document document = createDocument(Key.of("pallet-1"), 1, BODY_BYTES);
+        engine.putDocument(document);
+        engine.flushShards();
+        engine.close();
+        Document other = createDocument(Key.of("pallet-2"), 1, BODY_BYTES);
+        int partition = document.key().getPartition(OPTIONS.partitionCount());
+        MemorySegment head = new RecordCodec().encodeHead(partition, other.key(), other.metadata(), other.content());
+        newDisks.segmentDisk().openSegmentFile(FILE_NAME).writeBytes(0, head.asByteBuffer());
+
+        engine = new SimulatedEngine(newDisks);
+        engine.runFor(Duration.ofSeconds(30));
+
+        assertThat(pollPositions()).isEqualTo(getPositions(List.of(document)));
+        assertThatThrownBy(() -> engine.getDocuments(document.key()).scanDocuments(ScanOrder.START, 1, 1))
+                .isInstanceOf(DamagedDocumentException.class);
     }
 
     @Test

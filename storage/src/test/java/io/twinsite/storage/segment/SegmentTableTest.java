@@ -1,5 +1,7 @@
 package io.twinsite.storage.segment;
 
+import io.twinsite.storage.EngineClock;
+import io.twinsite.model.ClusterVersion;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +74,23 @@ class SegmentTableTest {
         assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(3);
         assertThat(segments.deleteSurplusFile(RETIRED_NANOS, false)).isTrue();
         assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(4);
+    }
+
+    @Test
+    void deletesInsteadOfRecyclingFileWhoseRecordsMayBeUnbound() {
+        writeSealedSegment("before the restart");
+        closeTable();
+        var version = new ClusterVersion(ClusterVersion.V1);
+        segments = new SegmentTable(new SegmentDirectory(directory), EngineClock.SYSTEM, version);
+        writeSealedSegment("before the upgrade");
+        version.activateVersion(ClusterVersion.V2);
+        segments.listSegments().forEach(segment -> segments.retireSegment(segment, RETIRED_NANOS));
+
+        writeSealedSegment("new");
+
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isTrue();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isTrue();
+        assertThat(directory.toFile().list()).containsExactly("000003.segment");
     }
 
     @Test
