@@ -82,6 +82,19 @@ class MappedFileFaultTest {
         }
     }
 
+    @Test
+    void verifiesFileOfSeveralReadsWithoutRewritingIt() {
+        try (var engine = openEngine(Duration.ZERO)) {
+            var partition = engine.getShard(0).getPartition(0);
+            partition.getDocuments().putDocument(createDocument(Key.of("manifest"), 1, 1_000_001));
+            partition.markApplied(1);
+
+            tickUntil(engine, () -> engine.getScrubProgress().checkedBytes() > 3_000_000);
+
+            assertThat(directory.resolve("segments").toFile().list()).containsExactly("000001.segment");
+        }
+    }
+
     private void storeDocuments() {
         try (var engine = openEngine(Duration.ofMillis(10))) {
             var partition = engine.getShard(0).getPartition(0);
