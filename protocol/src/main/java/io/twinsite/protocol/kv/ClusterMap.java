@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.ClusterFile;
 import java.io.IOException;
 import java.util.List;
@@ -20,11 +21,9 @@ import java.util.List;
  * @param passiveNodes the site's other nodes, running or not, to which a client sends nothing
  * @param leaderIndexes for each partition, the index of its leader in {@code nodes}, or {@link #NO_LEADER}
  */
-public record ClusterMap(long revision, boolean tls, List<Node> nodes, List<Node> passiveNodes, int[] leaderIndexes) {
+public record ClusterMap(
+        MapRevision revision, boolean tls, List<Node> nodes, List<Node> passiveNodes, int[] leaderIndexes) {
     public static final int NO_LEADER = -1;
-
-    /** The major part of every revision. */
-    public static final long EPOCH = 1;
 
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -52,7 +51,9 @@ public record ClusterMap(long revision, boolean tls, List<Node> nodes, List<Node
                 .valueStream()
                 .mapToInt(row -> row.path(0).asInt(NO_LEADER))
                 .toArray();
-        return new ClusterMap(root.path("rev").asLong(), tls, nodes, List.of(), leaderIndexes);
+        var revision =
+                new MapRevision(root.path("revEpoch").asLong(), root.path("rev").asLong());
+        return new ClusterMap(revision, tls, nodes, List.of(), leaderIndexes);
     }
 
     /** Returns the JSON for a connection that has selected no bucket. */
@@ -78,7 +79,8 @@ public record ClusterMap(long revision, boolean tls, List<Node> nodes, List<Node
     }
 
     private ObjectNode createGlobalConfig() {
-        ObjectNode root = MAPPER.createObjectNode().put("rev", revision).put("revEpoch", EPOCH);
+        ObjectNode root =
+                MAPPER.createObjectNode().put("rev", revision.counter()).put("revEpoch", revision.epoch());
         var nodeArray = root.putArray("nodesExt");
         for (Node node : nodes) {
             addNodeEntry(nodeArray, node)
