@@ -1,7 +1,5 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.segment.RecordCodec;
-import java.lang.foreign.MemorySegment;
 import static io.twinsite.storage.PartitionModel.createDocument;
 import static io.twinsite.storage.PartitionModel.scanAllPages;
 import static io.twinsite.storage.logstructured.SimulatedEngine.OPTIONS;
@@ -19,7 +17,9 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.memory.EngineDisks;
 import io.twinsite.storage.memory.MemoryDisk;
+import io.twinsite.storage.segment.RecordCodec;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

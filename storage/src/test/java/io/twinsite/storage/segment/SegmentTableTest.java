@@ -1,11 +1,11 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.storage.EngineClock;
-import io.twinsite.model.ClusterVersion;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.storage.EngineClock;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
