@@ -35,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ public final class Shard implements AutoCloseable {
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
     private final DamageBarrier damageBarrier;
+    private IntFunction<List<Integer>> holderFinder = _ -> List.of();
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -117,6 +119,11 @@ public final class Shard implements AutoCloseable {
             }
         }
         damageBarrier.reportStoredDamage();
+    }
+
+    /** Sets the implementation of {@link RaftHost#findPossibleHolders}. Call it before the first frame arrives. */
+    public void setHolderFinder(IntFunction<List<Integer>> holderFinder) {
+        this.holderFinder = holderFinder;
     }
 
     /** Sets the nodes of both sites. */
@@ -312,6 +319,11 @@ public final class Shard implements AutoCloseable {
             partitions[groupId] = partition;
             recordRepairer.addReplica(groupId, partition.getRecords());
             return partition;
+        }
+
+        @Override
+        public List<Integer> findPossibleHolders(int groupId) {
+            return holderFinder.apply(groupId);
         }
 
         @Override
