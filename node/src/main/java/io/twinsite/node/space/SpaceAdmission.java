@@ -12,6 +12,7 @@ public final class SpaceAdmission {
     private final SiteSpace site;
     private final MultiRaft raft;
     private final BacklogBudget backlog;
+    private boolean isSharingReserve;
 
     public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog) {
         this.site = site;
@@ -36,13 +37,13 @@ public final class SpaceAdmission {
     }
 
     /**
-     * Returns whether the leader of {@code partition} may take the other site's mutations. While its own backlog is
-     * overdue, it gives them the upper half of the reserve: the other site may be full too, and frees as much as it
-     * delivers, so one of the two always has room.
+     * Returns whether the leader of {@code partition} may take the other site's mutations. A full site whose own backlog
+     * became overdue gives them the upper half of the reserve: the other site may be full too, and frees as much as it
+     * delivers, so one of the two always has room. That outlasts this site's backlog, which may drain first.
      */
     public boolean canReceiveStream(int partition) {
-        return !site.hasFullNode()
-                || hasQuorumBelow(partition, backlog.isOverdue() ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
+        isSharingReserve = site.hasFullNode() && (isSharingReserve || backlog.isOverdue());
+        return !site.hasFullNode() || hasQuorumBelow(partition, isSharingReserve ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
     }
 
     /** See {@link io.twinsite.raft.RaftHost#canStoreEntries}. */
