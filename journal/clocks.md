@@ -20,6 +20,20 @@ shortcuts. Two of them were in the rule as first written:
 | Purge whenever both sites' times are past the retention | While both sites are ahead, a tombstone from the future raises `purgeFloor`, which dates every later write of the partition | After a large forward step, a tombstone also waits until the time without that step has passed it, for at most 7 days |
 | Date a holder's losers at their capped arrival time | Equal arrival times give two losers one version | In a capped queue, losers take the timestamps directly below the holder's |
 
+## Evidence
+
+The simulator's `ClockCorrection` checks every write that starts 2.5 s after the last fault: its timestamp must be the
+true time, unless its document is dated later. Runs with a clock step end with writes to new keys, because an old key's
+future version would excuse any timestamp. 2,300 seeds passed. Three mutants:
+
+| Mutant | Failed seeds of 100 | Failed scripted tests |
+|---|--:|--:|
+| Date writes by the raw wall clock | 24 | 7 |
+| The hybrid clock never returns | 6 | 5 |
+| No floor limit after a step of both sites | 0 | 2 |
+
+The third needs a tombstone to be purged during a step of both sites, so only the scripted tests guard it.
+
 ## Rejected without building
 
 | Option | Why not |

@@ -13,5 +13,33 @@ A follower that declines entries never sees the deletes that would free its spac
 compared the latest sizes, which are up to 3 s old, and a single full node ran out of space in `FullDiskTest`. The condition must now hold for 15 s.
 
 One run with real processes on 1,800 MiB tmpfs volumes: 1.3 GB written at west stopped east with 320 MiB usable on each node. East served reads,
-also after restarts and with no byte free, and `verify` found the sites identical after the volumes grew. That build also lowered a full node's
-garbage target from 1.5 to 1.02, which the product does not do yet.
+also after restarts and with no byte free, and `verify` found the sites identical after the volumes grew. `FullDiskIT` repeats this.
+
+## Handshakes
+
+Closing the session also refused its handshake, so an idle stream to a full site never opened, and neither site could detect that the other was
+empty or restored. Answering every handshake would make the source resend its window every 20 ms. A full partition now refuses only the source
+whose mutations it has refused.
+
+## Two full sites
+
+Each site's backlog is trimmed only when the other takes it, so two full sites waited for each other. Delivering a backlog frees about as much at the
+source as it takes at the target. The sum of the free space therefore stays near two reserves, and at least one site is above half a reserve. A site
+with an overdue backlog takes the stream down to that level.
+
+| Option | Result |
+|---|---|
+| A credit for each trimmed byte | Not built: RocksDB frees trimmed bytes later, and a shard trims for more replicas than it leads |
+| Share the reserve while the own backlog is overdue | The site that drained first stopped. `BothSitesFullTest` kept 35 mutations of one partition, and real processes paused for 70 s |
+| Share it until the site has room again | Chosen |
+| Also force WAL compaction on a full node | Changed the free space of one simulated node in six; dropped |
+
+The simulated reserve is 1 MiB, so that test scales down the link, a follower's window and snapshot chunks. With the defaults, one turn delivers more
+than the reserve, and flushes wait for space indefinitely.
+
+## Refusals at the other site
+
+While east was full, west refused 434 of 7,000 puts of 200 KB as overloaded; with room at east it refused none. An unshipped write counted twice
+toward the 96 MiB that a shard may leave unflushed, as a document and as backlog: with flushes stalled, the simulator admitted 24 writes instead
+of 45. Documents and backlog now each have that limit, and the reserve grew from 256 to 384 MiB per shard to cover both. A backlog still has to be
+written, so a site whose disks are saturated takes fewer writes during an outage.

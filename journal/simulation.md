@@ -109,3 +109,10 @@ snapshot. With that time counted, 5,000 seeds from 776000 also passed at eccb9c4
 | 37ff2c5 | 5000000-5099999 | 1: [a forced recovery waited for an impossible election](empty-disks.md#a-recovery-that-waited-for-an-impossible-election) |
 | cb2a883 | 5000000-5099999 | 0 |
 | cb2a883 | 6000000-6019999 | 0 |
+
+## "Leaders still change" was a crash loop
+
+Seeds 230 (at e2dc13b), 1078 and 1233 (at bb69e83) failed this way, and full disks and clock steps were suspected; seed 1078 has neither. A start that
+failed on an injected I/O error left its segment mappings on the simulated disk. Every later process then halted when it deleted such a segment, and
+the simulator took each halt for the injected error and restarted the node. c353d1d alone makes all three seeds pass. A halt that no I/O error caused
+now ends the run.

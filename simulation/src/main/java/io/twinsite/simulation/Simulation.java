@@ -1,6 +1,5 @@
 package io.twinsite.simulation;
 
-import java.util.stream.IntStream;
 import io.twinsite.model.Key;
 import io.twinsite.simulation.check.Invariants;
 import io.twinsite.simulation.check.Quiescence;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run: requests under faults, then recovery, then writes that must succeed, with checks throughout. */

@@ -1,44 +1,23 @@
 package io.twinsite.simulation;
 
-import io.twinsite.model.StreamControls;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import static io.twinsite.simulation.ScenarioCluster.hasError;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
+import static io.twinsite.simulation.ScenarioCluster.hasError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.model.StreamControls;
 import io.twinsite.raft.RaftSettings;
-import io.twinsite.replicator.api.ReplicatorSettings;
-import io.twinsite.simulation.check.Quiescence;
-import io.twinsite.simulation.cluster.ClusterSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
-import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
-import io.twinsite.storage.EngineOptions;
-import io.twinsite.storage.wal.WalOptions;
-import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
-import io.twinsite.store.api.Update;
-import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Two sites fill their disks with backlog during an outage, so that each frees space only if the other takes more. */
 class BothSitesFullTest {
@@ -56,14 +35,16 @@ class BothSitesFullTest {
     void resumesAtSitesThatAreBothFullOfReplacedBodies() {
         fillAndDrainBothSites(8);
 
-        scenario.waitUntil(() -> Stream.of(Site.values()).allMatch(site -> scenario.putDocument(site, 0) instanceof Response.Written));
+        scenario.waitUntil(() ->
+                Stream.of(Site.values()).allMatch(site -> scenario.putDocument(site, 0) instanceof Response.Written));
     }
 
     @Test
     void drainsSitesThatAreBothFullOfNewDocuments() {
         fillAndDrainBothSites(Integer.MAX_VALUE);
 
-        assertThat(scenario.getDocument(EAST, 2 * (nextKeyIndex - 2) + WEST.ordinal())).isInstanceOf(Response.Found.class);
+        assertThat(scenario.getDocument(EAST, 2 * (nextKeyIndex - 2) + WEST.getId()))
+                .isInstanceOf(Response.Found.class);
     }
 
     /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. */
@@ -79,8 +60,8 @@ class BothSitesFullTest {
         }
         var healLink = scenario.cutLink();
         for (var site : Site.values()) {
-            scenario.waitUntil(
-                    () -> hasError(scenario.putDocument(site, nextKeyIndex++ % keyCount * 2 + site.ordinal()), ErrorCode.DISK_FULL));
+            scenario.waitUntil(() -> hasError(
+                    scenario.putDocument(site, nextKeyIndex++ % keyCount * 2 + site.getId()), ErrorCode.DISK_FULL));
         }
         scheduler.runFor(Duration.ofSeconds(30));
         cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(reserveBytes - 1));
@@ -97,6 +78,12 @@ class BothSitesFullTest {
     private static RaftSettings createRaftSettings() {
         var defaults = RaftSettings.createDefault(ScenarioCluster.PARTITION_COUNT);
         return new RaftSettings(
-defaults.groupIdLimit(), defaults.electionTimeoutMillis(), 32 << 10, defaults.entryCacheBytes(), 8 << 10, defaults.maxConcurrentSnapshots(), defaults.snapshotBytesPerSecond());
+                defaults.groupIdLimit(),
+                defaults.electionTimeoutMillis(),
+                32 << 10,
+                defaults.entryCacheBytes(),
+                8 << 10,
+                defaults.maxConcurrentSnapshots(),
+                defaults.snapshotBytesPerSecond());
     }
 }

@@ -1,42 +1,26 @@
 package io.twinsite.simulation;
 
-import io.twinsite.model.StreamControls;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import static io.twinsite.simulation.ScenarioCluster.hasError;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
+import static io.twinsite.simulation.ScenarioCluster.hasError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.Key;
 import io.twinsite.model.Site;
-import io.twinsite.raft.RaftSettings;
-import io.twinsite.replicator.api.ReplicatorSettings;
-import io.twinsite.simulation.check.Quiescence;
-import io.twinsite.simulation.cluster.ClusterSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
-import io.twinsite.storage.EngineOptions;
-import io.twinsite.storage.wal.WalOptions;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
 import io.twinsite.store.api.Update;
-import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -175,9 +159,10 @@ class FullDiskTest {
 
     private void deleteDocuments(int documentCount) {
         for (int index = 0; index < documentCount; index++) {
-            assertThat(scenario.executeRequest(EAST, new Request.Write(ScenarioCluster.createKey(index), new Update.Delete(), Condition.NONE)))
+            assertThat(scenario.executeRequest(
+                            EAST,
+                            new Request.Write(ScenarioCluster.createKey(index), new Update.Delete(), Condition.NONE)))
                     .isNotInstanceOf(Response.Failure.class);
         }
     }
-
 }

@@ -1,11 +1,9 @@
 package io.twinsite.simulation;
 
-import io.twinsite.model.Key;
-import io.twinsite.store.api.Update;
-import io.twinsite.store.api.Condition;
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
@@ -16,9 +14,11 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
@@ -54,7 +54,8 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
                         1,
                         Duration.ofNanos(1),
                         new WalOptions(1, 64 << 10, 4),
-                        EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(32 << 10, Duration.ofMillis(300)),
+                        EngineOptions.createDefault(PARTITION_COUNT, 1)
+                                .withFlushPolicy(32 << 10, Duration.ofMillis(300)),
                         32 << 10,
                         raftSettings,
                         storeSettings,

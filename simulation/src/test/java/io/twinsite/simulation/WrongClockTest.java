@@ -1,24 +1,22 @@
 package io.twinsite.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.twinsite.simulation.cluster.SimulatedWallClock;
-import io.twinsite.simulation.check.Invariants;
-import io.twinsite.simulation.workload.Workload;
-import io.twinsite.simulation.workload.OperationListener;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
-import io.twinsite.simulation.cluster.ClusterSettings;
+import io.twinsite.simulation.check.Invariants;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.cluster.SimulatedWallClock;
+import io.twinsite.simulation.workload.OperationListener;
+import io.twinsite.simulation.workload.Workload;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.PartitionStatus;
 import io.twinsite.store.api.Request;
@@ -26,12 +24,10 @@ import io.twinsite.store.api.Response;
 import io.twinsite.store.api.Update;
 import io.twinsite.store.shard.StoreSettings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Rule 8 on whole nodes. Every key belongs to partition 0. */
 class WrongClockTest {

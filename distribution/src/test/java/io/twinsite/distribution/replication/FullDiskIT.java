@@ -56,7 +56,9 @@ class FullDiskIT {
         for (int index = 0; index < VOLUME_BYTES * 2 / 3 / BODY_BYTES; index++) {
             byte[] body = new byte[BODY_BYTES];
             new SplittableRandom(index).nextBytes(body);
-            CLUSTER.getClient("west").fetchResponse(ApiRequest.put(ApiPaths.DOCUMENT, "large-" + index).setBody(body));
+            CLUSTER.getClient("west")
+                    .fetchResponse(
+                            ApiRequest.put(ApiPaths.DOCUMENT, "large-" + index).setBody(body));
         }
 
         waitUntilEastRefusesPuts();
@@ -64,7 +66,8 @@ class FullDiskIT {
         restartEast();
         CLUSTER.assertDocument("east", "kept", "1");
         waitUntilEastRefusesPuts();
-        Conditions.waitUntilAsserted(() -> CLUSTER.getClient("east").fetchResponse(ApiRequest.delete(ApiPaths.DOCUMENT, "deleted")));
+        Conditions.waitUntilAsserted(
+                () -> CLUSTER.getClient("east").fetchResponse(ApiRequest.delete(ApiPaths.DOCUMENT, "deleted")));
     }
 
     @Test
@@ -80,13 +83,16 @@ class FullDiskIT {
 
     @Test
     void refusesNothingWhileOneNodeIsFull() {
-        Conditions.waitUntil("east-1 leads partitions", () -> getFirstNodeStatus().leaderCount() > 0);
+        Conditions.waitUntil(
+                "east-1 leads partitions", () -> getFirstNodeStatus().leaderCount() > 0);
 
         VOLUMES.setUsableBytes(0, "east-1");
 
         Conditions.waitUntilAsserted(() -> {
             assertThat(CLUSTER.getStatus().alerts()).anyMatch(alert -> alert.cause() == Alert.Cause.DISK_FULL);
-            assertThat(getFirstNodeStatus()).returns(true, NodeStatus::reachable).returns(0, NodeStatus::leaderCount);
+            assertThat(getFirstNodeStatus())
+                    .returns(true, NodeStatus::reachable)
+                    .returns(0, NodeStatus::leaderCount);
         });
         for (int index = 0; index < 100; index++) {
             CLUSTER.putDocument("east", "small-" + index, "1");
@@ -95,7 +101,8 @@ class FullDiskIT {
 
     private static void waitUntilEastRefusesPuts() {
         Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getClient("east")
-                        .sendRequest(ApiRequest.put(ApiPaths.DOCUMENT, "refused").setBody("1"))
+                        .sendRequest(
+                                ApiRequest.put(ApiPaths.DOCUMENT, "refused").setBody("1"))
                         .body())
                 .asString()
                 .contains("disk_full"));

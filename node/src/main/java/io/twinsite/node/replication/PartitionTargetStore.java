@@ -1,11 +1,11 @@
 package io.twinsite.node.replication;
 
-import io.twinsite.node.space.InboundAdmission;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
+import io.twinsite.node.space.InboundAdmission;
 import io.twinsite.replicator.api.MetadataResult;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.store.Partition;

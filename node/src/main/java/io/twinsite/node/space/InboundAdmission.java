@@ -33,6 +33,8 @@ public final class InboundAdmission {
     }
 
     private boolean isSameSource(StreamOffer offer) {
-        return lastOffer != null && lastOffer.streamId() == offer.streamId() && lastOffer.branchId() == offer.branchId();
+        return lastOffer != null
+                && lastOffer.streamId() == offer.streamId()
+                && lastOffer.branchId() == offer.branchId();
     }
 }

@@ -1,11 +1,11 @@
 package io.twinsite.node.space;
 
-import io.twinsite.store.shard.BacklogBudget;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response.Failure;
 import io.twinsite.store.api.Update;
+import io.twinsite.store.shard.BacklogBudget;
 
 /** Decides what one shard's leaders admit, and what its followers store, while disks of the site are full. */
 public final class SpaceAdmission {
@@ -43,7 +43,8 @@ public final class SpaceAdmission {
      */
     public boolean canReceiveStream(int partition) {
         isSharingReserve = site.hasFullNode() && (isSharingReserve || backlog.isOverdue());
-        return !site.hasFullNode() || hasQuorumBelow(partition, isSharingReserve ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
+        return !site.hasFullNode()
+                || hasQuorumBelow(partition, isSharingReserve ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
     }
 
     /** See {@link io.twinsite.raft.RaftHost#canStoreEntries}. */

@@ -106,7 +106,8 @@ final class ClockCorrection implements Invariant {
                         <= SimulatedWallClock.toTrueWallNanos(
                                         cluster.getScheduler().getNowNanos())
                                 + getMaxCommonOffsetNanos()
-                && cluster.getNodes().stream().anyMatch(node -> node.getWallClock().hasStartedProcessAhead())
+                && cluster.getNodes().stream()
+                        .anyMatch(node -> node.getWallClock().hasStartedProcessAhead())
                 && history.listDocumentIds().stream()
                         .filter(id -> cluster.getGroup(id.site(), id.key()).equals(group))
                         .flatMap(id -> history.getDocument(id.site(), id.key()).getStates().stream())

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class SimulatedNodeTest {
     private final Scheduler scheduler = new Scheduler(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, 3));
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, 3));
     private final SimulatedNode node = cluster.getNodes().getFirst();
 
     @AfterEach
