@@ -21,7 +21,10 @@ export const readConflicts = async (client, keyPrefix) => {
   do {
     const page = await client.getJson(`/v1/conflicts?scope=all&key_prefix=${keyPrefix}&limit=500${cursor}`);
     // The checks themselves decide which records a site that went backward may have lost.
-    if (page.code || page.notes.some((/** @type {string} */ note) => !/ detected before .* may be missing/.test(note))) {
+    if (
+      page.code ||
+      page.notes.some((/** @type {string} */ note) => !/ detected before .* may be missing/.test(note))
+    ) {
       throw new Error(`conflict log is incomplete: keyPrefix=${keyPrefix}, cause=${page.detail ?? page.notes}`);
     }
     records.push(...page.conflicts);

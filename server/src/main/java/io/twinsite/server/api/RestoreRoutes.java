@@ -1,5 +1,6 @@
 package io.twinsite.server.api;
 
+import io.twinsite.server.NodeServices;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
@@ -32,13 +33,13 @@ final class RestoreRoutes {
     private final Site localSite;
     private final DocumentGateway documents;
     private final ConflictLog conflictLog;
-    private final ClusterVersion clusterVersion;
+    private final NodeServices services;
 
-    RestoreRoutes(Site localSite, DocumentGateway documents, ConflictLog conflictLog, ClusterVersion clusterVersion) {
-        this.localSite = localSite;
+    RestoreRoutes(NodeServices services, DocumentGateway documents, ConflictLog conflictLog) {
+        this.localSite = services.self().site();
         this.documents = documents;
         this.conflictLog = conflictLog;
-        this.clusterVersion = clusterVersion;
+        this.services = services;
     }
 
     List<Route> getRoutes() {
@@ -118,7 +119,7 @@ final class RestoreRoutes {
         if (content.flags() == currentContent.flags()) {
             return new Update.Edit(edits, content.body());
         }
-        if (!clusterVersion.isActive(ClusterVersion.V2)) {
+        if (!services.storage().getClusterVersion().isActive(ClusterVersion.V2)) {
             throw new ApiException(
                     ProblemCode.INVALID_STATE,
                     "a loser with attributes and other flags can be restored once every node is upgraded: flags=%d, current_flags=%d"
