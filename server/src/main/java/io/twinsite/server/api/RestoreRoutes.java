@@ -1,6 +1,5 @@
 package io.twinsite.server.api;
 
-import io.twinsite.server.NodeServices;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
@@ -11,6 +10,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.server.NodeServices;
 import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.gateway.DocumentGateway;
