@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The background scrub since the engine opened.
  *
- * @param completedPassCount the passes that have checked every sealed segment
+ * @param completedPassCount the passes that have checked every file
  * @param passFraction the checked share of the current pass; 1 between passes
  * @param checkedBytes the bytes read in all passes
  * @param unverifiedTime the time since the last pass ended or, before the first, since the engine opened

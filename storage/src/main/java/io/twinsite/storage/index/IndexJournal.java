@@ -1,5 +1,6 @@
 package io.twinsite.storage.index;
 
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -41,9 +42,19 @@ final class IndexJournal {
         chunkSpace = new KeySpace(partition, KeySpace.INDEX_JOURNAL);
     }
 
-    /** Fills the empty {@code slices} with the index as of the last flush. */
+    /**
+     * Fills the empty {@code slices} with the index as of the last flush.
+     *
+     * @throws DamagedPartitionException if a row is unreadable, malformed or missing from its sequence
+     */
     void recoverSlices(KeyValueReader store, IndexSlice[] slices) {
         readValues(store, checkpointSpace, (checkpoint, sliceIndex) -> {
+            // The slices get their first checkpoints in ascending order.
+            verifyRow(
+                    checkpoint.remaining() % IndexEntry.BYTES == Long.BYTES
+                            && (sliceIndex == 0 || (sliceIndex < slices.length && checkpointChunkNumbers[(int) sliceIndex - 1] > 0)),
+                    checkpointSpace,
+                    sliceIndex);
             IndexSlice slice = slices[(int) sliceIndex];
             checkpointChunkNumbers[(int) sliceIndex] = checkpoint.getLong();
             slice.reserveEntries(checkpoint.remaining() / IndexEntry.BYTES);
@@ -52,7 +63,9 @@ final class IndexJournal {
             }
         });
         readValues(store, chunkSpace, (chunk, chunkNumber) -> {
-            if (firstChunkNumber == openChunkNumber) {
+            boolean isFirst = firstChunkNumber == openChunkNumber;
+            verifyRow(chunk.remaining() % IndexEntry.BYTES == 0 && (isFirst || chunkNumber == openChunkNumber), chunkSpace, chunkNumber);
+            if (isFirst) {
                 firstChunkNumber = chunkNumber;
             }
             openChunkNumber = chunkNumber + 1;
@@ -66,6 +79,9 @@ final class IndexJournal {
                 }
             }
         });
+        for (long chunkNumber : checkpointChunkNumbers) {
+            verifyRow(chunkNumber == 0 || (chunkNumber >= firstChunkNumber && chunkNumber < openChunkNumber), chunkSpace, chunkNumber);
+        }
     }
 
     /** Records {@code entry}, which was just applied to {@code slices}. */
@@ -134,6 +150,15 @@ final class IndexJournal {
             }
         }
         return oldestIndex;
+    }
+
+    private static void verifyRow(boolean isValid, KeySpace space, long rowNumber) {
+        if (!isValid) {
+            throw new DamagedPartitionException(
+                    space.partition(),
+                    "the index has a malformed or missing row: partition=%d, spaceId=%d, nearRowNumber=%d"
+                            .formatted(space.partition(), space.spaceId(), rowNumber));
+        }
     }
 
     private static void readValues(KeyValueReader store, KeySpace space, ObjLongConsumer<ByteBuffer> consumer) {

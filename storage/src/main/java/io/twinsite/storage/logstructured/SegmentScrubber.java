@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubProgress;
@@ -22,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads every segment from the disk once per pass, sequentially and at a limited rate, and evacuates the segments in which it
- * or any other reader found damage. It runs on the garbage collector's thread, so no segment is retired under it.
+ * Reads every segment from the disk once per pass, sequentially and at a limited rate, and evacuates the segments in
+ * which it or any other reader found damage. It runs on the garbage collector's thread, so no segment is retired under it.
  */
 final class SegmentScrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentScrubber.class);
@@ -37,6 +38,7 @@ final class SegmentScrubber {
     private final List<PartitionIndex> indexes;
     private final SegmentCompactor compactor;
     private final ReclamationEpochs epochs;
+    private final ScrubTracker tracker;
     private final long intervalNanos;
     private final RecordCodec codec = new RecordCodec();
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
@@ -46,8 +48,6 @@ final class SegmentScrubber {
     private long passStartNanos;
     private long nextCheckNanos;
     private boolean isPassRunning;
-    private volatile ScrubProgress progress = ScrubProgress.NOT_STARTED;
-    private volatile long passEndNanos;
 
     private record Evacuation(long endNanos, long remainingBytes) {}
 
@@ -63,19 +63,13 @@ final class SegmentScrubber {
         this.indexes = indexes;
         this.compactor = compactor;
         this.intervalNanos = flushInterval.toNanos();
-        this.passEndNanos = segments.getClock().getNanos();
-        this.nextCheckNanos = passEndNanos + intervalNanos;
+        this.tracker = new ScrubTracker(segments.getClock());
+        this.nextCheckNanos = segments.getClock().getNanos() + intervalNanos;
     }
 
     /** May be called from any thread. */
     ScrubProgress getProgress() {
-        ScrubProgress current = progress;
-        long endNanos = passEndNanos;
-        return new ScrubProgress(
-                current.completedPassCount(),
-                current.passFraction(),
-                current.checkedBytes(),
-                Duration.ofNanos(segments.getClock().getNanos() - endNanos));
+        return tracker.getProgress();
     }
 
     /** Evacuates at most one of the {@code sealed} segments, and checks at most one. */
@@ -97,16 +91,12 @@ final class SegmentScrubber {
         long checkedBytes = checkNextSegment();
         nextCheckNanos = nowNanos
                 + Duration.ofSeconds(checkedBytes).dividedBy(BYTES_PER_SECOND).toNanos();
+        tracker.recordStep(checkedBytes, 1 - (double) uncheckedSegments.size() / Math.max(1, passSegmentCount));
         isPassRunning = !uncheckedSegments.isEmpty();
         if (!isPassRunning) {
-            passEndNanos = segments.getClock().getNanos();
+            tracker.completePass();
             nextCheckNanos = Math.max(nextCheckNanos, passStartNanos + INTERVALS_PER_PASS * intervalNanos);
         }
-        progress = new ScrubProgress(
-                progress.completedPassCount() + (isPassRunning ? 0 : 1),
-                1 - (double) uncheckedSegments.size() / Math.max(1, passSegmentCount),
-                progress.checkedBytes() + checkedBytes,
-                Duration.ZERO);
     }
 
     private void startPass(List<Segment> sealed, long nowNanos) {
@@ -115,7 +105,7 @@ final class SegmentScrubber {
         Collections.rotate(ordered, Long.hashCode(nowNanos));
         uncheckedSegments.addAll(ordered);
         // A shard with few writes would keep its open segment, whose file nothing reads, indefinitely.
-        if (progress.completedPassCount() > 0) {
+        if (getProgress().completedPassCount() > 0) {
             for (Segment segment : segments.listSegments()) {
                 if (!segment.isSealed()) {
                     segment.requestSeal();
