@@ -52,7 +52,9 @@ final class IndexJournal {
             // The slices get their first checkpoints in ascending order.
             verifyRow(
                     checkpoint.remaining() % IndexEntry.BYTES == Long.BYTES
-                            && (sliceIndex == 0 || (sliceIndex < slices.length && checkpointChunkNumbers[(int) sliceIndex - 1] > 0)),
+                            && (sliceIndex == 0
+                                    || (sliceIndex < slices.length
+                                            && checkpointChunkNumbers[(int) sliceIndex - 1] > 0)),
                     checkpointSpace,
                     sliceIndex);
             IndexSlice slice = slices[(int) sliceIndex];
@@ -64,7 +66,10 @@ final class IndexJournal {
         });
         readValues(store, chunkSpace, (chunk, chunkNumber) -> {
             boolean isFirst = firstChunkNumber == openChunkNumber;
-            verifyRow(chunk.remaining() % IndexEntry.BYTES == 0 && (isFirst || chunkNumber == openChunkNumber), chunkSpace, chunkNumber);
+            verifyRow(
+                    chunk.remaining() % IndexEntry.BYTES == 0 && (isFirst || chunkNumber == openChunkNumber),
+                    chunkSpace,
+                    chunkNumber);
             if (isFirst) {
                 firstChunkNumber = chunkNumber;
             }
@@ -80,7 +85,10 @@ final class IndexJournal {
             }
         });
         for (long chunkNumber : checkpointChunkNumbers) {
-            verifyRow(chunkNumber == 0 || (chunkNumber >= firstChunkNumber && chunkNumber < openChunkNumber), chunkSpace, chunkNumber);
+            verifyRow(
+                    chunkNumber == 0 || (chunkNumber >= firstChunkNumber && chunkNumber < openChunkNumber),
+                    chunkSpace,
+                    chunkNumber);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubProgress;
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;

@@ -64,7 +64,8 @@ class IndexDamageTest {
             assertThat(getDamagedPartitions(engine)).isEmpty();
             for (int partition = 0; partition < SimulatedEngine.OPTIONS.partitionCount(); partition++) {
                 var table = engine.getPartition(partition).getDocuments();
-                assertThat(Set.copyOf(PartitionModel.scanAllPages(position -> table.scanDocuments(position, 100, 1 << 20))))
+                assertThat(Set.copyOf(
+                                PartitionModel.scanAllPages(position -> table.scanDocuments(position, 100, 1 << 20))))
                         .isEqualTo(Set.copyOf(partition == DAMAGED_PARTITION ? replacement : listDocuments(partition)));
             }
         }
