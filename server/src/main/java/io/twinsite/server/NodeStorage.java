@@ -99,6 +99,10 @@ public final class NodeStorage {
         return engine.getScrubProgress();
     }
 
+    public boolean hasQuarantinedData() {
+        return directory.hasQuarantinedData();
+    }
+
     public long getEngineBytes() {
         return engine.getDiskBytes();
     }

@@ -94,6 +94,10 @@ public final class DataDirectory implements AutoCloseable {
         clusterVersion.activateVersion(version);
     }
 
+    public boolean hasQuarantinedData() {
+        return Files.exists(root.resolve(QUARANTINED_DATA));
+    }
+
     public Path getWalDirectory() {
         return root.resolve(CURRENT_DATA, "wal");
     }
