@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
@@ -22,6 +23,7 @@ class EmptySiteIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
+    private static final String[] EAST_NODES = {"east-1", "east-2", "east-3"};
     private static final String[] WEST_NODES = {"west-1", "west-2", "west-3"};
 
     @Test
@@ -30,7 +32,7 @@ class EmptySiteIT {
         CLUSTER.putDocument("east", "untouched", "original");
         CLUSTER.assertSitesIdentical();
         CLUSTER.getLink().cutLink();
-        Stream.of(WEST_NODES).forEach(name -> CLUSTER.killAndEditDisk(name, "rm -r \"$1\""));
+        wipeNodes(WEST_NODES);
         CLUSTER.startNodes(WEST_NODES);
         ApiClient west = CLUSTER.getClient("west");
 
@@ -67,5 +69,25 @@ class EmptySiteIT {
                         .conflicts())
                 .extracting(ConflictJson::key)
                 .containsExactly("replaced");
+    }
+
+    @Test
+    void firstSiteServesAloneAndSecondSiteJoinsWithoutCommand() {
+        wipeNodes(EAST_NODES);
+        wipeNodes(WEST_NODES);
+        CLUSTER.startNodes(EAST_NODES);
+        StatusAssertions.waitForAlert(CLUSTER, Alert.Cause.PARTITION_WAITING, "partition_count=16");
+
+        CLUSTER.runTwinsite("site", "serve-empty", "east", "--yes").assertSuccess();
+        CLUSTER.putDocument("east", "early", "v1");
+        CLUSTER.startNodes(WEST_NODES);
+
+        CLUSTER.assertDocument("west", "early", "v1");
+        CLUSTER.waitUntilHealthy();
+        CLUSTER.assertSitesIdentical();
+    }
+
+    private static void wipeNodes(String... names) {
+        Stream.of(names).forEach(name -> CLUSTER.killAndEditDisk(name, "rm -r \"$1\""));
     }
 }
