@@ -184,6 +184,13 @@ groups:
           summary: "{{ $labels.node }} has repaired damaged data; its disk may be failing."
           runbook: docs/runbook.md#data_damaged
 
+      - alert: TwinsiteDataQuarantined
+        expr: twinsite_quarantined_data > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has set a corrupt engine aside; its disk may be failing."
+          runbook: docs/runbook.md#data_damaged
+
       - alert: TwinsiteDataLost
         expr: max by (site) (twinsite_lost_records) > 0
         for: 1m
@@ -193,7 +200,10 @@ groups:
           runbook: docs/runbook.md#data_lost
 
       - alert: TwinsiteScrubOverdue
-        expr: twinsite_scrub_segments_unverified_seconds > 604800
+        expr: >-
+          twinsite_scrub_segments_unverified_seconds > 604800
+          or twinsite_scrub_rocksdb_unverified_seconds > 604800
+          or twinsite_scrub_wal_unverified_seconds > 604800
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has not completed a scrub for {{ $value | humanizeDuration }}."

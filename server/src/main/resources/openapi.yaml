@@ -808,6 +808,7 @@ components:
         lost_record_count: { type: integer }
         damaged_replica_count: { type: integer }
         repaired_replica_count: { type: integer, format: int64 }
+        quarantined_data: { type: boolean, description: Whether the data directory holds a corrupt engine that a start set aside. }
         scrubs: { type: array, items: { $ref: "#/components/schemas/ScrubStatus" } }
     ScrubStatus:
       type: object

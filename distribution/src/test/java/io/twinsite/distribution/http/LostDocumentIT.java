@@ -11,6 +11,7 @@ import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.List;
@@ -72,7 +73,7 @@ class LostDocumentIT {
     void reportsCompletedPassOfEveryScrub() {
         waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().getSite("east").nodes())
                 .flatMap(node -> node.integrity().scrubs())
-                .isNotEmpty()
+                .hasSize(EAST_NODES.size() * ScrubStatus.Target.values().length)
                 .allMatch(scrub -> scrub.completedPassCount() > 0));
     }
 

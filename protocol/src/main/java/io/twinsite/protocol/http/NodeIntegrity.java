@@ -8,6 +8,7 @@ import java.util.List;
  * @param damagedRecordCount the document records under repair, those of lost documents included
  * @param lostRecordCount the damaged records for which no node of either site has supplied a copy
  * @param damagedReplicaCount the replicas that need a snapshot from an intact one
+ * @param quarantinedData whether the data directory holds a corrupt engine that a start set aside
  */
 public record NodeIntegrity(
         int damagedRecordCount,
@@ -15,4 +16,5 @@ public record NodeIntegrity(
         int lostRecordCount,
         int damagedReplicaCount,
         long repairedReplicaCount,
+        boolean quarantinedData,
         List<ScrubStatus> scrubs) {}

@@ -22,6 +22,10 @@ final class DamageMetrics {
                 "repaired_records", "Damaged records that a copy replaced.", integrity.repairedRecordCount());
         metrics.addCounter(
                 "repaired_replicas", "Replicas that were rebuilt after damage.", integrity.repairedReplicaCount());
+        metrics.addGauge(
+                "quarantined_data",
+                "Whether the data directory holds a corrupt engine that a start set aside.",
+                integrity.quarantinedData() ? 1 : 0);
         for (ScrubStatus scrub : integrity.scrubs()) {
             String prefix = "scrub_" + scrub.target().getName();
             metrics.addGauge(prefix + "_pass_ratio", "Checked share of the current pass.", scrub.passFraction());

@@ -24,7 +24,10 @@ final class DamageSummaries {
     private DamageSummaries() {}
 
     static List<ScrubStatus> readScrubs(NodeStorage storage) {
-        return List.of(toScrubStatus(ScrubStatus.Target.SEGMENTS, storage.getSegmentScrubProgress()));
+        return List.of(
+                toScrubStatus(ScrubStatus.Target.SEGMENTS, storage.getSegmentScrubProgress()),
+                toScrubStatus(ScrubStatus.Target.ROCKSDB, storage.getKeyValueScrubProgress()),
+                toScrubStatus(ScrubStatus.Target.WAL, storage.getWalScrubProgress()));
     }
 
     /** Returns null for a node before 0.2.0. */
@@ -46,6 +49,7 @@ final class DamageSummaries {
                         node.streamDamage()
                                 .mapToLong(ShardDamage::repairedReplicaCount)
                                 .sum(),
+                        node.resources().quarantinedData(),
                         scrubs);
     }
 

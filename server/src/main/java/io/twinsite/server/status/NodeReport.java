@@ -40,7 +40,8 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
             long walBytes,
             long backlogBudgetBytes,
             @Nullable DiskState disk,
-            @Nullable List<ScrubStatus> scrubs) {}
+            @Nullable List<ScrubStatus> scrubs,
+            boolean quarantinedData) {}
 
     /** Averages over the last few seconds. */
     public record Rates(

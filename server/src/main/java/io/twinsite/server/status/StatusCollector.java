@@ -61,7 +61,8 @@ public final class StatusCollector {
                 storage.getWalBytes(),
                 services.config().tuning().computeBacklogBudgetBytes(storage.getTotalDiskBytes()),
                 rateSampler.describeDisk(storage.getDiskMonitor()),
-                DamageSummaries.readScrubs(storage));
+                DamageSummaries.readScrubs(storage),
+                storage.hasQuarantinedData());
         List<ShardReport> shards = Blocking.awaitResult(services.shards().callAllShards(ShardReport::fromShard));
         return new NodeReport(services.self(), resources, rateSampler.getRates(), shards);
     }

@@ -254,7 +254,8 @@ class AlertRulesTest {
                         diskState,
                         Stream.of(ScrubStatus.Target.values())
                                 .map(target -> new ScrubStatus(target, 0, 0.5, 0, unverifiedSeconds))
-                                .toList()),
+                                .toList(),
+                        false),
                 new NodeReport.Rates(0, backlogGrowthBytesPerSecond, REPLICA_COUNT * backlogGrowthBytesPerSecond, 0),
                 List.of(new ShardReport(
                         List.of(partition),

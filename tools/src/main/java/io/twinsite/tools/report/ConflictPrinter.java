@@ -22,9 +22,7 @@ public final class ConflictPrinter {
         page.conflicts().forEach(ConflictPrinter::printConflict);
         if (page.conflicts().isEmpty()) {
             printLine(
-                    page.notes().isEmpty()
-                            ? "No conflict records match."
-                            : "No conflict records match in the partitions that answered.");
+                    page.notes().isEmpty() ? "No conflict records match." : "No matching conflict records were found.");
         }
         page.notes().forEach(note -> printLine("Incomplete: " + note));
         if (page.nextCursor() != null) {

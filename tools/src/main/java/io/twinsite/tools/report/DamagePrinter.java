@@ -33,7 +33,8 @@ public final class DamagePrinter {
     }
 
     static void printDamage(List<SiteStatus> sites) {
-        var table = new Table("NODE", "DAMAGED RECORDS", "REPAIRED", "DAMAGED REPLICAS", "REPAIRED", "SCRUBS");
+        var table = new Table(
+                "NODE", "DAMAGED RECORDS", "REPAIRED", "DAMAGED REPLICAS", "REPAIRED", "QUARANTINE", "SCRUBS");
         var lostTable = new Table("LOST DOCUMENT", "PARTITION", "SILENT NODES");
         for (SiteStatus site : sites) {
             site.nodes().stream().filter(NodeStatus::reachable).forEach(node -> addNodeRow(table, node));
@@ -59,7 +60,7 @@ public final class DamagePrinter {
     private static void addNodeRow(Table table, NodeStatus node) {
         NodeIntegrity integrity = node.integrity();
         if (integrity == null) {
-            table.addRow(node.name(), StatusPrinter.UNKNOWN, "", StatusPrinter.UNKNOWN, "", StatusPrinter.UNKNOWN);
+            table.addRow(node.name(), StatusPrinter.UNKNOWN, "", StatusPrinter.UNKNOWN, "", "", StatusPrinter.UNKNOWN);
             return;
         }
         table.addRow(
@@ -68,6 +69,7 @@ public final class DamagePrinter {
                 formatCount(integrity.repairedRecordCount()),
                 formatCount(integrity.damagedReplicaCount()),
                 formatCount(integrity.repairedReplicaCount()),
+                integrity.quarantinedData() ? "present" : "none",
                 integrity.scrubs().stream().map(DamagePrinter::describeScrub).collect(Collectors.joining(", ")));
     }
 
