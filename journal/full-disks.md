@@ -43,3 +43,5 @@ While east was full, west refused 434 of 7,000 puts of 200 KB as overloaded; wit
 toward the 96 MiB that a shard may leave unflushed, as a document and as backlog: with flushes stalled, the simulator admitted 24 writes instead
 of 45. Documents and backlog now each have that limit, and the reserve grew from 256 to 384 MiB per shard to cover both. A backlog still has to be
 written, so a site whose disks are saturated takes fewer writes during an outage.
+
+In three alternating pairs of that run, on an overloaded machine, the old limit refused 0, 15 and 0 puts, and the new one none.
