@@ -1,0 +1,94 @@
+package io.twinsite.distribution.replication;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.config.NodeName;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class RecordDamageIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private static final List<String> NODES = List.of("east-1", "east-2", "east-3");
+    private static final int DOCUMENT_COUNT = 60;
+
+    /** Each document loses its body or its metadata on one node. The writes exist only at east. */
+    @Test
+    void keepsUnshippedWritesWithFlippedBitsOnEveryNode() throws IOException {
+        CLUSTER.runTwinsite("link", "cut").assertSuccess();
+        IntStream.range(0, DOCUMENT_COUNT).forEach(index -> CLUSTER.putDocument("east", getKey(index), getBody(index)));
+        // A start replays the writes that no flush has covered, and would replace their damaged records.
+        for (int round = 0; round < 2; round++) {
+            String marker = "flush-marker-" + round;
+            CLUSTER.putDocument("east", marker, "{}");
+            Conditions.waitUntil("every node has flushed", () -> NODES.stream()
+                    .allMatch(node -> listSegments(node).stream()
+                            .anyMatch(file -> readText(file).contains(marker))));
+        }
+        NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            flipBit(NODES.get(index % NODES.size()), index % 2 == 0 ? getKey(index) : getBody(index));
+        }
+
+        CLUSTER.startNodes(NODES.toArray(String[]::new));
+
+        IntStream.range(0, DOCUMENT_COUNT).forEach(index -> CLUSTER.assertDocument("east", getKey(index), getBody(index)));
+        CLUSTER.runTwinsite("link", "heal").assertSuccess();
+        CLUSTER.assertSitesIdentical();
+        assertThat(NODES).noneMatch(node -> Files.exists(getDirectory(node).resolve("quarantine")));
+    }
+
+    private static void flipBit(String node, String text) throws IOException {
+        int flipCount = 0;
+        for (Path segment : listSegments(node)) {
+            int offset = readText(segment).indexOf(text);
+            if (offset >= 0) {
+                try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+                    file.seek(offset);
+                    file.write(text.charAt(0) ^ 1);
+                }
+                flipCount++;
+            }
+        }
+        assertThat(flipCount).as("copies of %s on %s", text, node).isPositive();
+    }
+
+    private static List<Path> listSegments(String node) {
+        try (var files = Files.list(getDirectory(node).resolve("current/engine/segments"))) {
+            return files.toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static String readText(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static Path getDirectory(String node) {
+        return CLUSTER.getLocalCluster().getDataDirectory(NodeName.parse(node));
+    }
+
+    private static String getKey(int index) {
+        return "pallet-%03d".formatted(index);
+    }
+
+    private static String getBody(int index) {
+        return "{\"load\":\"crate-%03d\"}".formatted(index);
+    }
+}

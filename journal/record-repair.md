@@ -1,0 +1,41 @@
+# Repairing one damaged record
+
+## Problem
+
+In d129887 any checksum failure stopped the node and quarantined its directory. The rebuild read all of the next node's
+data and so tripped its latent error: one flipped bit on each of three nodes stopped a whole site.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Mark the replica damaged and send it a snapshot | Kept as the fallback. Alone it fails when every replica of a partition has one bad record, since an export must be whole, and it moves about 1.5 million documents to mend one |
+| The leader logs the good copy as a new entry | Needs a quorum and a leader that holds or fetches the copy, and a new effect. A follower's damage would still need a request to the leader. Not built |
+| Store a "lost body" marker, so that scans and snapshots pass | Every reader of content would have to know the marker, and one that did not would stream it to the other site. Not built. The price: a lost body blocks its partition's snapshots until it is replaced or accepted |
+| Each replica fetches a copy by itself, outside Raft | Chosen. Applied state is a function of the log, so a copy of the same identity changes nothing that Raft knows of |
+
+## Identity
+
+The plan was "key and change sequence". That fails for a damaged record head, which holds both. The index still has the
+key's position and fingerprint, and every write moves the entry. So a record that is unchanged at applied indexes a and b
+equals any replica's record at an index between them. A copy from a replica that is ahead waits until this one catches
+up; one from a replica that is behind is refused. The change sequence would not have sufficed anyway: a lost conflict
+changes the vector without it.
+
+A body needs only (key, version), which also holds across sites. It travels uncompressed, because the other site's
+dictionary may be missing here. The repaired record is therefore larger than the original until its next write.
+
+## Meeting damage in the middle of an operation
+
+A check before every request would add a read to the write path. Instead every operation already reads before its first
+effect, so the leader catches the exception and repeats the request. Two did not: a lock grant read the body after it had
+set the token, and a drain had removed its queue entry. The first now reads first, and the second checks once per batch.
+The replicator needed nothing new: a damaged document answers its metadata read as locked, and the write is deferred.
+
+A near miss: retrying a query in `LocalReplicas` would have skipped a partition silently, because the task had already
+advanced its iterator. A partition now leaves the queue only with its result.
+
+## Evidence
+
+The simulator's `segment_bit_flips` and `segment_read_errors` faults caused 553 repairs in seeds 0-199, with no violation.
+`RecordDamageIT` damages 60 unshipped documents, 20 on each node of a site, and reads all of them back.
