@@ -10,6 +10,7 @@ import java.util.List;
  * @param waitingPartitionCount the partitions that started empty and wait for the other site
  * @param conflictCount the records in this site's conflict log
  * @param replication the stream from this site to the other
+ * @param lostDocuments the first of the {@code lostDocumentCount} documents that are known to have no intact copy
  * @param worstPartitions partitions that do not serve, then those with the highest lag
  */
 public record SiteStatus(
@@ -24,11 +25,13 @@ public record SiteStatus(
         long conflictCount,
         ReplicationSummary replication,
         ClockSummary clocks,
+        int lostDocumentCount,
+        List<LostDocumentJson> lostDocuments,
         List<PartitionSummary> worstPartitions,
         List<NodeStatus> nodes)
         implements PartialReport {
     @Override
     public boolean isLowerBound(String propertyName) {
-        return !propertyName.equals("serving_partition_count") && !replication.complete();
+        return propertyName.equals("serving_partition_count") ? !reachable : !replication.complete();
     }
 }
