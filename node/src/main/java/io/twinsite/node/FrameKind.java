@@ -1,5 +1,6 @@
 package io.twinsite.node;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 
 /** Selects the receiver of a node-to-node frame. The codes are part of the wire format. */
@@ -30,7 +31,12 @@ public enum FrameKind {
         throw new MalformedDataException("unknown frame kind: code=" + code);
     }
 
-    public int getCode() {
+    /** Returns the cluster version that introduced this kind. */
+public int getFirstVersion() {
+return code <= RPC_RESPONSE.code ? ClusterVersion.V1 : ClusterVersion.V2;
+}
+
+public int getCode() {
         return code;
     }
 }

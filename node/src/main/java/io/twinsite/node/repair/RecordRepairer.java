@@ -100,9 +100,7 @@ public final class RecordRepairer {
 
     /** Starts the rounds that are due. */
     public void flush() {
-        if ((urgentRecords.isEmpty() && pausedSearches.isEmpty())
-                || !environment.clusterVersion().isActive(ClusterVersion.V2)) {
-            urgentRecords.clear();
+        if (urgentRecords.isEmpty() && pausedSearches.isEmpty()) {
             return;
         }
         while (!urgentRecords.isEmpty()) {

@@ -64,9 +64,9 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         handshake.sendGreeting();
     }
 
-    /** Returns false, and drops the frame, if the connection is closed or its send buffer is full. */
+    /** Returns false, and drops the frame, if the connection is closed or full, or the peer cannot read {@code kind}. */
     boolean sendFrame(FrameKind kind, byte[] buffer, int length) {
-        if (!channel.isWritable()) {
+        if (!channel.isWritable() || handshake.getPeerVersion() < kind.getFirstVersion()) {
             return false;
         }
         writeFrame(kind.getCode(), buffer, length);

@@ -27,6 +27,7 @@ final class PeerHandshake {
     private final Consumer<byte[]> sender;
     private final byte[] localGreeting;
     private byte @Nullable [] remoteGreeting;
+private int peerVersion = ClusterVersion.V1;
 
     /** {@code dialedPeer} is null on the accepting side. */
     PeerHandshake(PeerIdentity identity, @Nullable NodeId dialedPeer, Consumer<byte[]> sender) {
@@ -43,7 +44,12 @@ final class PeerHandshake {
         localGreeting = writer.toByteArray();
     }
 
-    void sendGreeting() {
+    /** Returns the highest cluster version that the authenticated peer can read. */
+int getPeerVersion() {
+return peerVersion;
+}
+
+void sendGreeting() {
         sender.accept(localGreeting);
     }
 
@@ -79,7 +85,7 @@ final class PeerHandshake {
         }
         // The greeting of releases 0.1.0 and 0.1.1 ends with the nonce.
         greeting.readBytes();
-        int peerVersion = greeting.hasRemaining() ? greeting.readByte() : ClusterVersion.V1;
+        peerVersion = greeting.hasRemaining() ? greeting.readByte() : ClusterVersion.V1;
         int activeVersion = identity.clusterVersion().getActiveVersion();
         if (peerVersion < activeVersion) {
             throw new MalformedDataException(
