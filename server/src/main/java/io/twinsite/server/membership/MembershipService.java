@@ -49,7 +49,7 @@ public final class MembershipService {
         return Stream.concat(
                         new MemberRoutes(services, registry, exchange, control, coordinator, stalledNodes)
                                 .getRoutes().stream(),
-                        new RecoveryRoutes(services, control).getRoutes().stream())
+                        new RecoveryRoutes(services, registry, control).getRoutes().stream())
                 .toList();
     }
 
@@ -64,6 +64,12 @@ public final class MembershipService {
                 onRemoved.run();
             }
         });
+        startLoop(
+                "holder-reports", new HolderReportCollector(services, registry, exchange, control)::collectIfRequested);
+        startLoop(
+                "map-epochs",
+                new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
+        startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
         startLoop("placement", coordinator::runIfDue);
         Runtime.getRuntime().addShutdownHook(new Thread(drain::drainBeforeExit, "leadership-drain"));
     }

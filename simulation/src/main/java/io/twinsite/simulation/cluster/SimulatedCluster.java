@@ -6,6 +6,8 @@ import io.twinsite.node.FrameKind;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.Shard;
 import io.twinsite.node.placement.InitialPlacement;
+import io.twinsite.node.placement.SiteReplicas;
+import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.Membership;
 import io.twinsite.store.Partition;
 import java.util.ArrayList;
@@ -99,6 +101,20 @@ public final class SimulatedCluster {
                 .filter(replica ->
                         replica.partition().isLeader() && !replica.process().isPaused())
                 .max(Comparator.comparingLong(replica -> replica.partition().getAppliedIndex()));
+    }
+
+    /** Returns the reports of the nodes of {@code site} that are running and not paused. */
+    public SiteReplicas collectReplicas(Site site) {
+        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        for (SimulatedNode node : getNodes(site)) {
+            NodeProcess process = node.getProcess();
+            if (process != null && !process.isPaused()) {
+                var statuses = new ArrayList<GroupStatus>();
+                process.deliverToAllShards(shard -> statuses.addAll(SiteReplicas.listStatuses(shard.getRaft())));
+                statusesByNode.put(node.getId().number(), statuses);
+            }
+        }
+        return new SiteReplicas(settings.partitionCount(), statusesByNode);
     }
 
     /** Sets the listener that runs after every step in which a replica's applied index changed. */
