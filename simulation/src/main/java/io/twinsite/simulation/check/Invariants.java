@@ -29,6 +29,7 @@ public final class Invariants implements Invariant {
                 new LockExclusion(cluster.getScheduler(), history),
                 new LockDeadline(cluster, history),
                 new Convergence(cluster, history),
+                new ClockCorrection(cluster, history),
                 new FeedCopies(cluster, history),
                 new RecoveryReads(cluster.getScheduler(), history),
                 recoveryRecords,
