@@ -32,11 +32,11 @@ public enum FrameKind {
     }
 
     /** Returns the cluster version that introduced this kind. */
-public int getFirstVersion() {
-return code <= RPC_RESPONSE.code ? ClusterVersion.V1 : ClusterVersion.V2;
-}
+    public int getFirstVersion() {
+        return code <= RPC_RESPONSE.code ? ClusterVersion.V1 : ClusterVersion.V2;
+    }
 
-public int getCode() {
+    public int getCode() {
         return code;
     }
 }

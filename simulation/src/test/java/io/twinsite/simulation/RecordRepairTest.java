@@ -1,8 +1,5 @@
 package io.twinsite.simulation;
 
-import java.util.Comparator;
-import io.twinsite.storage.ScanOrder;
-import io.twinsite.simulation.cluster.NodeDisks;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -13,10 +10,12 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.node.NodeId;
 import io.twinsite.node.repair.RepairStatus;
+import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.storage.ScanOrder;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
@@ -26,6 +25,7 @@ import io.twinsite.store.shard.StoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,8 +52,8 @@ class RecordRepairTest {
     @BeforeEach
     void storeDocument() {
         putDocument(EAST, BODY);
-scenario.waitUntilQuiescent();
-restartEast();
+        scenario.waitUntilQuiescent();
+        restartEast();
     }
 
     @ParameterizedTest
@@ -69,7 +69,7 @@ restartEast();
         getLeader().getShard().submitRequest(new Request.Get(KEY, true), response::set);
         scenario.waitUntil(() -> response.get() != null);
 
-        assertThat(response.get()).isEqualTo(new Response.Found(documents.getFirst(), false));
+        assertThat(response.get()).isEqualTo(new Response.Found(documents.getFirst(), false, 0));
         assertThat(getStatus(getLeader()).repairedRecordCount()).isOne();
     }
 
@@ -80,9 +80,9 @@ restartEast();
         var node = listReplicas().getLast().node();
 
         flipBits(List.of(node), target);
-node.getProcess().getEngineEnvironment().skipTime(Duration.ofDays(1));
-scenario.waitUntil(() -> getStatus(findReplica(node)).repairedRecordCount() == 1);
-restartEast();
+        node.getProcess().getEngineEnvironment().skipTime(Duration.ofDays(1));
+        scenario.waitUntil(() -> getStatus(findReplica(node)).repairedRecordCount() == 1);
+        restartEast();
 
         assertThat(findReplica(node).listDocuments()).isEqualTo(documents);
     }
@@ -118,14 +118,16 @@ restartEast();
 
     @Test
     void refusesBodyOfOtherVersion() {
-        assertThat(scenario.executeRequest(WEST, new Request.Lock(KEY, 30_000))).isInstanceOf(Response.LockGranted.class);
+        assertThat(scenario.executeRequest(WEST, new Request.Lock(KEY, 30_000)))
+                .isInstanceOf(Response.LockGranted.class);
         putDocument(EAST, NEW_BODY);
-restartEast();
+        restartEast();
 
-flipBits(eastNodes, NEW_BODY);
+        flipBits(eastNodes, NEW_BODY);
 
         assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
-        assertThat(getStatus(getLeader()).lostDocuments().getFirst().silentNodes()).isEmpty();
+        assertThat(getStatus(getLeader()).lostDocuments().getFirst().silentNodes())
+                .isEmpty();
     }
 
     @Test
@@ -139,8 +141,8 @@ flipBits(eastNodes, NEW_BODY);
 
         assertThat(readBody(EAST)).isEqualTo(NEW_BODY);
         assertThat(hasError(acceptLoss(), ErrorCode.INVALID)).isTrue();
-        scenario.waitUntil(() -> listReplicas().stream()
-                .allMatch(replica -> getStatus(replica).damagedRecordCount() == 0));
+        scenario.waitUntil(() ->
+                listReplicas().stream().allMatch(replica -> getStatus(replica).damagedRecordCount() == 0));
     }
 
     @Test
@@ -154,7 +156,8 @@ flipBits(eastNodes, NEW_BODY);
         assertThat(acceptLoss()).isInstanceOf(Response.Written.class);
         scenario.waitUntilQuiescent();
 
-        assertThat(((Response.Found) getDocument(WEST)).document().metadata().deleted()).isTrue();
+        assertThat(((Response.Found) getDocument(WEST)).document().metadata().deleted())
+                .isTrue();
         assertThat(getLeader().listConflicts())
                 .extracting(conflict -> new String(conflict.loserContent().body(), ISO_8859_1))
                 .containsExactly(NEW_BODY);
@@ -172,38 +175,39 @@ flipBits(eastNodes, NEW_BODY);
     }
 
     @Test
-void refusesMetadataOfOlderIndexOrOtherHistory() {
-long position = ScanOrder.getPosition(KEY);
-var olderCopy = getLeader().partition().getRecords().readMetadataCopy(position);
-putDocument(EAST, NEW_BODY);
-restartEast();
-var records = getLeader().partition().getRecords();
-var currentCopy = records.readMetadataCopy(position);
-flipBits(eastNodes, KEY_TEXT);
-var repair = records.startRepair(position);
-repair.refreshDamage();
+    void refusesMetadataOfOlderIndexOrOtherHistory() {
+        long position = ScanOrder.getPosition(KEY);
+        var olderCopy = getLeader().partition().getRecords().readMetadataCopy(position);
+        putDocument(EAST, NEW_BODY);
+        restartEast();
+        var records = getLeader().partition().getRecords();
+        var currentCopy = records.readMetadataCopy(position);
+        flipBits(eastNodes, KEY_TEXT);
+        var repair = records.startRepair(position);
+        repair.refreshDamage();
 
-repair.offerMetadata(olderCopy, true);
-repair.offerMetadata(currentCopy, false);
-repair.refreshDamage();
-assertThat(repair.getVersion()).isNull();
+        repair.offerMetadata(olderCopy, true);
+        repair.offerMetadata(currentCopy, false);
+        repair.refreshDamage();
+        assertThat(repair.getVersion()).isNull();
 
-repair.offerMetadata(currentCopy, true);
-repair.refreshDamage();
-assertThat(repair.getVersion()).isEqualTo(currentCopy.metadataByKey().get(KEY).version());
-}
+        repair.offerMetadata(currentCopy, true);
+        repair.refreshDamage();
+        assertThat(repair.getVersion())
+                .isEqualTo(currentCopy.metadataByKey().get(KEY).version());
+    }
 
-/** Moves the documents out of memory, and lets the scrub's first pass end. */
-private void restartEast() {
-scheduler.runFor(SETTLING_DURATION);
-eastNodes.forEach(SimulatedNode::cutPower);
-eastNodes.forEach(SimulatedNode::startProcess);
-scheduler.runFor(SETTLING_DURATION);
-}
+    /** Moves the documents out of memory, and lets the scrub's first pass end. */
+    private void restartEast() {
+        scheduler.runFor(SETTLING_DURATION);
+        eastNodes.forEach(SimulatedNode::cutPower);
+        eastNodes.forEach(SimulatedNode::startProcess);
+        scheduler.runFor(SETTLING_DURATION);
+    }
 
-private static void flipBits(List<SimulatedNode> nodes, String target) {
-nodes.forEach(node -> flipBit(node, target));
-}
+    private static void flipBits(List<SimulatedNode> nodes, String target) {
+        nodes.forEach(node -> flipBit(node, target));
+    }
 
     private static void flipBit(SimulatedNode node, String target) {
         var disk = node.getDisks().engine().segmentDisk();
@@ -227,7 +231,8 @@ nodes.forEach(node -> flipBit(node, target));
         var response = new AtomicReference<Response>();
         var leader = getLeader();
         leader.process()
-                .deliverInput(leader.group().partition(), _ -> leader.partition().acceptLoss(KEY, response::set));
+                .deliverInput(
+                        leader.group().partition(), _ -> leader.partition().acceptLoss(KEY, response::set));
         scenario.waitUntil(() -> response.get() != null);
         return response.get();
     }
@@ -242,7 +247,8 @@ nodes.forEach(node -> flipBit(node, target));
     }
 
     private String readBody(Site site) {
-        return new String(((Response.Found) getDocument(site)).document().content().body(), ISO_8859_1);
+        return new String(
+                ((Response.Found) getDocument(site)).document().content().body(), ISO_8859_1);
     }
 
     private Replica getLeader() {

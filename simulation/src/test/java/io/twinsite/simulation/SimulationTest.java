@@ -30,7 +30,7 @@ class SimulationTest {
                         "fault.site_power_loss",
                         "fault.two_empty_disks",
                         "repair.records",
-"fault.bit_flip",
+                        "fault.bit_flip",
                         "node.halted_by_disk",
                         "placement.force_recovery",
                         "store.conflicts_lost",

@@ -1,6 +1,5 @@
 package io.twinsite.node.repair;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;

@@ -27,7 +27,7 @@ final class PeerHandshake {
     private final Consumer<byte[]> sender;
     private final byte[] localGreeting;
     private byte @Nullable [] remoteGreeting;
-private int peerVersion = ClusterVersion.V1;
+    private int peerVersion = ClusterVersion.V1;
 
     /** {@code dialedPeer} is null on the accepting side. */
     PeerHandshake(PeerIdentity identity, @Nullable NodeId dialedPeer, Consumer<byte[]> sender) {
@@ -45,11 +45,11 @@ private int peerVersion = ClusterVersion.V1;
     }
 
     /** Returns the highest cluster version that the authenticated peer can read. */
-int getPeerVersion() {
-return peerVersion;
-}
+    int getPeerVersion() {
+        return peerVersion;
+    }
 
-void sendGreeting() {
+    void sendGreeting() {
         sender.accept(localGreeting);
     }
 
