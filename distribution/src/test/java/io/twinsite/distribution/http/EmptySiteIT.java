@@ -84,6 +84,10 @@ class EmptySiteIT {
 
         CLUSTER.assertDocument("west", "early", "v1");
         CLUSTER.waitUntilHealthy();
+        assertThat(CLUSTER.runTwinsite("site", "serve-empty", "west")
+                        .assertSuccess()
+                        .stdout())
+                .contains("No partition of west waits");
         CLUSTER.assertSitesIdentical();
     }
 

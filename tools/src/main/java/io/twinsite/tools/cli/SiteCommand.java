@@ -3,6 +3,7 @@ package io.twinsite.tools.cli;
 import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ClockAcceptance;
+import io.twinsite.protocol.http.ClockSummary;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.RecoveryProgress;
 import io.twinsite.protocol.http.ReplicationControlResult;
@@ -63,9 +64,18 @@ final class SiteCommand {
         try (ApiClient client = connectToSite(site)) {
             ClusterStatus status = fetchStatus(client);
             String peer = Sites.getPeer(site);
-            Terminal.printDiagnostic("%d partitions of %s wait for %s, which %s."
+            SiteStatus siteStatus = status.getSite(site);
+            if (siteStatus.replication().complete() && siteStatus.waitingPartitionCount() == 0) {
+                output.printResult(
+                        new ReplicationControlResult(site, siteStatus.partitionCount()),
+                        "No partition of %s waits for %s.".formatted(site, peer));
+                return;
+            }
+            Terminal.printDiagnostic("%s partitions of %s wait for %s, which %s."
                     .formatted(
-                            status.getSite(site).waitingPartitionCount(),
+                            siteStatus.replication().complete()
+                                    ? siteStatus.waitingPartitionCount()
+                                    : "An unknown number of",
                             site,
                             peer,
                             status.getSite(peer).reachable()
@@ -94,7 +104,8 @@ final class SiteCommand {
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output) {
         try (ApiClient client = connectToSite(site)) {
-            Long stepMillis = fetchStatus(client).getSite(site).clocks().stepMillis();
+            ClockSummary clocks = fetchStatus(client).getSite(site).clocks();
+            Long stepMillis = clocks == null ? null : clocks.stepMillis();
             if (stepMillis == null) {
                 throw new ToolException("no majority of the site's clocks is known to agree: site=" + site);
             }

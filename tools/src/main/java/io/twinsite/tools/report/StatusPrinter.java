@@ -156,7 +156,6 @@ public final class StatusPrinter {
         printSection(table);
     }
 
-    /** {@code clocks} is null if a node before 0.2.0 reported the status. */
     private static String formatFutureVersions(@Nullable ClockSummary clocks) {
         return clocks == null || clocks.futureVersionCount() == null
                 ? UNKNOWN
