@@ -19,10 +19,10 @@ public final class SimulatedNode {
     private final NodeId id;
     private final int index;
     private final SimulatedVolume volume = new SimulatedVolume(this);
+    private final SimulatedWallClock wallClock;
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
-    private long clockOffsetNanos;
     private boolean isEnabled;
     private boolean hadDiskFault;
 
@@ -31,6 +31,7 @@ public final class SimulatedNode {
         this.scheduler = cluster.getScheduler();
         this.id = id;
         this.index = index;
+        this.wallClock = new SimulatedWallClock(scheduler);
         this.disks = NodeDisks.createEmpty(cluster.getSettings());
     }
 
@@ -54,8 +55,8 @@ public final class SimulatedNode {
         return process;
     }
 
-    long getClockOffsetNanos() {
-        return clockOffsetNanos;
+    public SimulatedWallClock getWallClock() {
+        return wallClock;
     }
 
     /** Returns the monotonic clock's origin, which is {@code newOriginNanos} only if the machine was stopped. */
@@ -67,7 +68,7 @@ public final class SimulatedNode {
     }
 
     public void stepClock(long stepNanos) {
-        clockOffsetNanos += stepNanos;
+        wallClock.addOffset(stepNanos);
     }
 
     /** Starts the process if it is not running, and restarts it whenever a storage failure halts it. */
