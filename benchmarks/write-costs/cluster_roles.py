@@ -19,7 +19,7 @@ from cluster_file import FLOOR_PORT_OFFSET, read_cluster
 from cold_data import evict_segments, limit_page_cache
 from cost_report import report_runs
 from latency_floor import serve_probes
-from load_client import preload_documents, run_load
+from load_client import preload_documents, run_load, wait_until_serving
 from node_sampler import get_jvm_options, record_samples
 
 NODE_NAMES = [f"{site}-{number}" for site in ("east", "west") for number in (1, 2, 3)]
@@ -132,6 +132,8 @@ def run_node(options: Namespace) -> bool:
         workers.callback(server.terminate)
         workers.observe_node(options.cluster, node_directory, server.pid, options.output)
         if options.cold:
+            # A starting node takes its memory faster than the balloon would yield it.
+            wait_until_serving(options.launcher, options.cluster)
             page_cache_bytes = options.page_cache_mib and options.page_cache_mib << 20
             workers.start_worker(limit_page_cache, node_directory / "data", page_cache_bytes)
         return server.wait() == 0

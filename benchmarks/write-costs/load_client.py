@@ -11,6 +11,7 @@ import urllib.request
 from argparse import Namespace
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -20,11 +21,29 @@ from latency_floor import measure_floor
 from node_sampler import get_next_sample_time
 
 BENCH_START_SECONDS = 8
-SCRAPE_TIMEOUT_SECONDS = 30
+SERVING_TIMEOUT_SECONDS = 300
+SCRAPE_TIMEOUT_SECONDS = 120
 ZIPF_EXPONENTS = {"uniform": "0", "zipf": "0.99"}
 CHECK_START_LINE = "Waiting for the sites to converge."
 HISTOGRAM_PATTERN = re.compile(r"^twinsite_(\w+)_seconds_(bucket|sum)\{(.*)\} (\S+)$", re.MULTILINE)
 LABEL_PATTERN = re.compile(r'(\w+)="([^"]*)"')
+
+
+def is_serving(status_json: str) -> bool:
+    return bool(status_json) and all(
+        site["serving_partition_count"] == site["partition_count"]
+        and all(node["reachable"] and node["recovering_replica_count"] == 0 for node in site["nodes"])
+        for site in json.loads(status_json)["sites"]
+    )
+
+
+def wait_until_serving(launcher: Path, cluster_directory: Path) -> None:
+    command = [str(launcher), "status", "--json", f"--directory={cluster_directory}"]
+    deadline = time.monotonic() + SERVING_TIMEOUT_SECONDS
+    while not is_serving((status := subprocess.run(command, capture_output=True, text=True, check=False)).stdout):
+        if time.monotonic() > deadline:
+            raise SystemExit(f"{status.stderr}the cluster does not serve: timeout_seconds={SERVING_TIMEOUT_SECONDS}")
+        time.sleep(1)
 
 
 def create_bench_command(options: Namespace, cluster_directory: Path) -> list[str]:
@@ -102,10 +121,12 @@ def run_load(
 
 
 def observe_period(cluster: Cluster, start_time: int, end_time: int) -> dict[str, object]:
-    initial_histograms = scrape_histograms(cluster)
-    floor_millis = measure_floor(cluster.nodes, end_time)
+    # An overloaded node delays its scrape, which must not shorten the probe.
+    with ThreadPoolExecutor() as executor:
+        initial_histograms = executor.submit(scrape_histograms, cluster)
+        floor_millis = measure_floor(cluster.nodes, end_time)
     histograms = scrape_histograms(cluster)
-    histograms.subtract(initial_histograms)
+    histograms.subtract(initial_histograms.result())
     return {
         "start_time": start_time,
         "end_time": end_time,

@@ -3,22 +3,19 @@
 
 import argparse
 import signal
-import subprocess
 import sys
-import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from pathlib import Path
 
 from cluster_roles import NODE_NAMES, prepare_cluster, run_local, run_node
 from cost_report import report_runs
-from load_client import ZIPF_EXPONENTS, preload_documents, run_load
+from load_client import ZIPF_EXPONENTS, preload_documents, run_load, wait_until_serving
 from node_sampler import SAMPLE_INTERVAL_SECONDS
 
 DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "twinsite"
 # With the shared and the locked keys, 16.85 million documents.
 PRODUCTION_KEY_COUNT = 8_000_000
-HEALTH_TIMEOUT_SECONDS = 300
 
 
 def parse_path(text: str) -> Path:
@@ -66,17 +63,8 @@ def add_remote_client_options(parser: ArgumentParser) -> None:
     add_client_options(parser, PRODUCTION_KEY_COUNT, thread_count=4)
 
 
-def wait_until_healthy(options: Namespace) -> None:
-    command = [options.launcher, "status", "--check", f"--directory={options.cluster}"]
-    deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
-    while (status := subprocess.run(command, capture_output=True, text=True, check=False)).returncode != 0:
-        if time.monotonic() > deadline:
-            raise SystemExit(f"{status.stdout}{status.stderr}unhealthy: timeout_seconds={HEALTH_TIMEOUT_SECONDS}")
-        time.sleep(1)
-
-
 def run_preload(options: Namespace) -> bool:
-    wait_until_healthy(options)
+    wait_until_serving(options.launcher, options.cluster)
     preload_documents(options, options.cluster)
     return True
 
@@ -85,7 +73,7 @@ def run_client(options: Namespace) -> bool:
     if options.client_count > 1 and options.start_at is None:
         raise SystemExit(f"--client-count needs --start-at: client_count={options.client_count}")
     options.output.mkdir(parents=True, exist_ok=True)
-    wait_until_healthy(options)
+    wait_until_serving(options.launcher, options.cluster)
     run_load(options, options.cluster, options.output, on_measured=lambda: None)
     return True
 
