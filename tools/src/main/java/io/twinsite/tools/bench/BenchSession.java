@@ -10,6 +10,7 @@ import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.bench.check.CheckReport;
 import io.twinsite.tools.bench.check.HistoryChecker;
+import io.twinsite.tools.bench.check.VerifyReportCheck;
 import io.twinsite.tools.bench.check.ViolationKind;
 import io.twinsite.tools.bench.check.Violations;
 import io.twinsite.tools.bench.history.History;
@@ -96,7 +97,7 @@ public final class BenchSession implements AutoCloseable {
         progress.accept("Reading the documents and the conflict logs at both sites.");
         readFinalStates();
         readConflictLogs();
-        if (settings.isFirstClient()) {
+        if (settings.isFirstClient() && !settings.skipsVerification()) {
             progress.accept("Comparing all replicas.");
             verifyReplicas();
         }
@@ -134,15 +135,6 @@ public final class BenchSession implements AutoCloseable {
     private void verifyReplicas() {
         VerifyReport report =
                 Verification.fetchReport(observer.client(), Verification.createRequest(MAX_CONVERGENCE_TIME));
-        if (report.state() != VerifyReport.State.IDENTICAL) {
-            violations.addViolation(
-                    ViolationKind.SITES_DIFFER,
-                    () -> "verify: state=%s, difference_count=%d, notes=%s, first=%s"
-                            .formatted(
-                                    report.state(),
-                                    report.differenceCount(),
-                                    report.notes(),
-                                    report.differences().stream().limit(1).toList()));
-        }
+        VerifyReportCheck.checkReport(report, violations);
     }
 }

@@ -17,7 +17,7 @@ final class FinalStateCheck {
         Operation eastRead = findFinalRead(history, EAST);
         Operation westRead = findFinalRead(history, WEST);
         if (eastRead == null || westRead == null) {
-            history.reportViolation(ViolationKind.SITES_DIFFER, "a site did not answer the final read");
+            history.reportViolation(ViolationKind.COMPARISON_INCOMPLETE, "a site did not answer the final read");
             return;
         }
         if (!eastRead.vector().equals(westRead.vector()) || eastRead.bodyId() != westRead.bodyId()) {

@@ -17,6 +17,7 @@ public enum ViolationKind {
     SPURIOUS_CONFLICT_RECORD("P3"),
     LATE_DEFERRED_WRITE("P4"),
     SITES_DIFFER("P5"),
+    COMPARISON_INCOMPLETE("P5"),
     SLOW_CONVERGENCE("P5");
 
     private final String promise;

@@ -115,6 +115,11 @@ public final class BenchOptions {
     boolean skipsPreload;
 
     @Option(
+            names = "--skip-verify",
+            description = "Check only the accessed keys; omit `verify`, which reads every replica.")
+    boolean skipsVerification;
+
+    @Option(
             names = "--client-count",
             paramLabel = "N",
             description = "The number of processes that share the run (default: 1).")
@@ -180,7 +185,8 @@ public final class BenchOptions {
     }
 
     ClientSettings getClientSettings() {
-        return new ClientSettings(new Share(clientIndex, clientCount), threadCount, historyDirectory);
+        return new ClientSettings(
+                new Share(clientIndex, clientCount), threadCount, historyDirectory, skipsVerification);
     }
 
     /** Returns the key space that the options describe. */
