@@ -37,3 +37,17 @@ the first sample, provided that equal vectors have equal digests. A suspect can 
 | 1 million keys of 1 KB (one run) | 27 s | 106 s |
 
 In the last, RocksDB's reads of bodies were 39% of the profile's samples and hashing 23%.
+
+## Cold data
+
+A verification of 16.8 million cold documents ended incomplete. One call digested a whole range, 64 ranges shared each
+disk, and the call's timeout of 120 s covered all of that. Replicas also ended a range at a page boundary, and cold pages
+are shorter than cached ones, so identical replicas ended at different positions and repeated the range.
+
+A call now returns after 5 s and the coordinator resumes it, which works because bucket digests are sums. A range ends
+at an exact key count. A longer timeout would only have moved the limit. Ending the range at the time limit needs no new
+fields, but makes every replica repeat it.
+
+633,000 documents, one shard, pages evicted after 1 to 2 s, a load average of 75 to 93, one run each: the old code
+compared no key before its timeout, and the new code finished in 198 s. The scan still reads in hash order, far below
+the disk's sequential rate.

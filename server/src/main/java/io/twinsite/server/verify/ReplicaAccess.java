@@ -2,7 +2,9 @@ package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
 import io.twinsite.node.NodeId;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that verification makes at any replica. Each may throw {@link io.twinsite.server.peer.RpcException}. */
@@ -14,16 +16,46 @@ interface ReplicaAccess {
      * Selects the keys whose scan positions are in {@code [start, end)}.
      *
      * @param listedBuckets the buckets whose keys are returned individually
+     * @param priorKeyCount with {@code priorByteCount}, what the suspended calls for this range have digested
      */
-    record RangeQuery(int partition, long start, long end, long listedBuckets) {}
+    record RangeQuery(int partition, long start, long end, long listedBuckets, int priorKeyCount, long priorByteCount) {
+        RangeQuery(int partition, long start, long end, long listedBuckets) {
+            this(partition, start, end, listedBuckets, 0, 0);
+        }
+
+        RangeQuery resumeAfter(RangeDigest digest) {
+            return new RangeQuery(partition, digest.end(), end, listedBuckets, digest.keyCount(), digest.byteCount());
+        }
+    }
 
     /**
      * The digests of a range.
      *
      * @param end the query's end, or less if the range held too much for one call
      * @param bucketDigests the sum of the key digests in each bucket
+     * @param suspended whether the call's time ended before the range did. Nodes before 0.2.0 never set it; they ignore
+     *     it and take {@code end} as the end of the range, which is correct too
      */
-    record RangeDigest(long end, int keyCount, long[] bucketDigests, List<KeyDigest> listedKeys) {}
+    record RangeDigest(
+            long end,
+            int keyCount,
+            long[] bucketDigests,
+            List<KeyDigest> listedKeys,
+            long byteCount,
+            boolean suspended) {
+        RangeDigest(long end, int keyCount, long[] bucketDigests, List<KeyDigest> listedKeys) {
+            this(end, keyCount, bucketDigests, listedKeys, 0, false);
+        }
+
+        RangeDigest appendDigest(RangeDigest next) {
+            long[] sums = new long[BUCKET_COUNT];
+            Arrays.setAll(sums, bucket -> bucketDigests[bucket] + next.bucketDigests[bucket]);
+            List<KeyDigest> keys =
+                    Stream.concat(listedKeys.stream(), next.listedKeys.stream()).toList();
+            return new RangeDigest(
+                    next.end, keyCount + next.keyCount, sums, keys, byteCount + next.byteCount, next.suspended);
+        }
+    }
 
     record KeyQuery(int partition, List<Key> keys) {}
 

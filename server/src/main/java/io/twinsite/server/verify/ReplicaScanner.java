@@ -1,7 +1,7 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.verify.ReplicaAccess.KeyQuery;
 import io.twinsite.server.verify.ReplicaAccess.KeySample;
@@ -12,13 +12,14 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.store.api.LockStatus;
 import io.twinsite.store.api.PartitionStatus;
 import io.twinsite.store.api.ScanPage;
-import java.util.ArrayList;
+import java.time.Duration;
 
 /** Digests this node's replicas. Shard threads read small pages; the calling thread hashes them. */
 final class ReplicaScanner {
     private static final int PAGE_KEY_COUNT = 128;
-    private static final int MAX_RANGE_KEY_COUNT = 8192;
-    private static final long MAX_RANGE_BYTES = 32 << 20;
+
+    /** Far below a call's timeout, even if many scans share a slow disk. */
+    private static final Duration MAX_SCAN_TIME_PER_CALL = Duration.ofSeconds(5);
 
     private final LocalReplicas replicas;
 
@@ -34,31 +35,11 @@ final class ReplicaScanner {
     }
 
     RangeDigest digestRange(RangeQuery query) {
-        long[] bucketDigests = new long[ReplicaAccess.BUCKET_COUNT];
-        var listedKeys = new ArrayList<KeyDigest>();
-        long position = query.start();
-        int keyCount = 0;
-        long byteCount = 0;
-        while (position < query.end() && keyCount < MAX_RANGE_KEY_COUNT && byteCount < MAX_RANGE_BYTES) {
-            long pageStart = position;
-            ScanPage page = replicas.queryReplica(
-                    query.partition(), queries -> queries.scanDocuments(pageStart, PAGE_KEY_COUNT));
-            for (Document document : page.documents()) {
-                if (ScanOrder.getPosition(document.key()) >= query.end()) {
-                    break;
-                }
-                var keyDigest = KeyDigest.fromDocument(document);
-                int bucket = getBucket(document.key());
-                bucketDigests[bucket] += keyDigest.digest();
-                if ((query.listedBuckets() & (1L << bucket)) != 0) {
-                    listedKeys.add(keyDigest);
-                }
-                keyCount++;
-                byteCount += document.content().getSizeBytes();
-            }
-            position = Math.min(page.nextPosition(), query.end());
-        }
-        return new RangeDigest(position, keyCount, bucketDigests, listedKeys);
+        return new RangeDigester(query)
+                .digestPages(
+                        position -> replicas.queryReplica(
+                                query.partition(), queries -> queries.scanDocuments(position, PAGE_KEY_COUNT)),
+                        Deadline.fromNow(MAX_SCAN_TIME_PER_CALL));
     }
 
     KeySamples sampleKeys(KeyQuery query) {

@@ -47,7 +47,7 @@ final class Verification {
             VerifyOptions options,
             Consumer<VerifyReport> listener) {
         this.statusCollector = statusCollector;
-        this.access = access;
+        this.access = new ResumingReplicas(access, options.timeout());
         this.partitionCount = partitionCount;
         this.options = options;
         this.progress = new VerifyProgress(partitionCount, options.keysPerSecond());
