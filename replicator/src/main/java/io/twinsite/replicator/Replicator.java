@@ -1,5 +1,6 @@
 package io.twinsite.replicator;
 
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
@@ -133,6 +134,11 @@ public final class Replicator implements AutoCloseable {
     /** Returns whether the last {@link #flush} left work for which the host should run another turn at once. */
     public boolean hasPendingWork() {
         return catchingUp || dispatcher.hasDeliverableMessage();
+    }
+
+    /** Returns the sampled times from a commit to its acknowledgement by the other site. Thread-safe. */
+    public LatencyHistogram getStreamLatency() {
+        return sender.getStreamLatency();
     }
 
     public ReplicatorStatus getStatus() {

@@ -112,7 +112,7 @@ public final class NodeStorage {
         return wal.getLog().getDiskBytes();
     }
 
-    WalService getWal() {
+    public WalService getWal() {
         return wal;
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.replicator.sender;
 
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamControls;
@@ -34,6 +35,7 @@ public final class Sender {
     private final LinkTable links;
     private final IntUnaryOperator remoteLeaders;
     private final SenderContext context;
+    private final LatencyHistogram streamLatency = new LatencyHistogram();
     private final BandwidthLimiter limiter = new BandwidthLimiter();
     private final @Nullable StreamSender[] streams;
     private final BitSet activePartitions = new BitSet();
@@ -61,7 +63,7 @@ public final class Sender {
 
     public void startStream(int partition, ChangeSource source) {
         stopStream(partition);
-        streams[partition] = new StreamSender(partition, source, context);
+        streams[partition] = new StreamSender(partition, source, context, new StreamTimer(clock, streamLatency));
         nextIdleSweepNanos = 0;
     }
 
@@ -153,6 +155,10 @@ public final class Sender {
     /** Returns the work that the streams have done, in log entries. */
     public long getProgressCount() {
         return context.progressCount;
+    }
+
+    public LatencyHistogram getStreamLatency() {
+        return streamLatency;
     }
 
     public ReplicatorStatus.Outbound getStatus() {

@@ -17,6 +17,7 @@ final class StreamSender {
     private final int partition;
     private final ChangeSource source;
     private final SenderContext context;
+    private final StreamTimer timer;
     private final CommitTimes commitTimes = new CommitTimes();
     /** The last sequence that an earlier leader committed. The age of those is read from the log. */
     private final long inheritedSequence;
@@ -34,10 +35,11 @@ final class StreamSender {
     private long oldestSequence;
     private long oldestCreatedMillis;
 
-    StreamSender(int partition, ChangeSource source, SenderContext context) {
+    StreamSender(int partition, ChangeSource source, SenderContext context, StreamTimer timer) {
         this.partition = partition;
         this.source = source;
         this.context = context;
+        this.timer = timer;
         this.inheritedSequence = source.getLastSequence();
         this.countedSequence = inheritedSequence;
     }
@@ -99,6 +101,9 @@ final class StreamSender {
         countedSequence = source.getLastSequence();
         commitTimes.recordCommit(countedSequence, nowNanos);
         long mutationCount = countedSequence - previousSequence;
+        if (mutationCount > 0) {
+            timer.recordCommit(countedSequence);
+        }
         if (session != null) {
             session.link.recordAppended(mutationCount);
         }
@@ -199,6 +204,7 @@ final class StreamSender {
     private void startStreaming(OutboundSession current, long targetCheckpoint) {
         checkpoint = targetCheckpoint;
         commitTimes.removeThrough(checkpoint);
+        timer.recordCheckpoint(checkpoint);
         releasedSequence = Math.min(releasedSequence, targetCheckpoint);
         backoffNanos = MIN_BACKOFF_NANOS;
         current.startStreaming(targetCheckpoint);
@@ -216,6 +222,7 @@ final class StreamSender {
             context.drainMonitor.recordDrained(acknowledged - checkpoint, current.acknowledgeBatches(acknowledged));
             checkpoint = acknowledged;
             commitTimes.removeThrough(checkpoint);
+            timer.recordCheckpoint(checkpoint);
             releasedSequence = Math.min(acknowledgement.releasedSequence(), acknowledged);
             source.releaseMutations(releasedSequence);
         }

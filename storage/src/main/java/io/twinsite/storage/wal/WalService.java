@@ -1,5 +1,6 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.disk.FileDisk;
@@ -19,6 +20,7 @@ public final class WalService implements AutoCloseable {
     private final ExecutorService threads = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("wal-", 0).daemon().factory());
     private final Semaphore submitSignal = new Semaphore(0);
+    private final LatencyHistogram syncLatency = new LatencyHistogram();
     private final WriteAheadLog log;
     private volatile boolean isClosed;
     private volatile long commitStartNanos;
@@ -36,6 +38,11 @@ public final class WalService implements AutoCloseable {
     /** Returns the age of the commit in progress, or 0. */
     public long getCommitAgeMillis() {
         return isCommitting ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - commitStartNanos) : 0;
+    }
+
+    /** Returns the durations of the commits: one write and one sync each. */
+    public LatencyHistogram getSyncLatency() {
+        return syncLatency;
     }
 
     public WriteAheadLog getLog() {
@@ -84,7 +91,9 @@ public final class WalService implements AutoCloseable {
                     continue;
                 }
                 log.syncCommit(durabilityListener);
-                LockSupport.parkNanos(nextCommitNanos - System.nanoTime());
+                long endNanos = System.nanoTime();
+                syncLatency.recordNanos(endNanos - commitStartNanos);
+                LockSupport.parkNanos(nextCommitNanos - endNanos);
             } else {
                 isCommitting = false;
                 submitSignal.acquireUninterruptibly();
