@@ -6,10 +6,10 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.shard.TimedCallback;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
-import java.util.function.Consumer;
 
 /** Carries one connection's document commands to their shards, and the responses back. */
 final class RequestDispatcher {
@@ -43,13 +43,16 @@ final class RequestDispatcher {
         }
         int pendingBytes = PENDING_REQUEST_BYTES + (encoder.lookup() == null ? 0 : frame.value().length);
         account.reserveBytes(pendingBytes);
-        Consumer<Response> callback = response -> {
-            account.releaseBytes(pendingBytes);
-            try {
-                sendResponse(encoder, response);
-            } catch (RuntimeException e) {
-                // The caller is the partition's state machine, which one client's response must not interrupt.
-                channel.pipeline().fireExceptionCaught(e);
+        var callback = new TimedCallback(request) {
+            @Override
+            protected void handleResponse(Response response) {
+                account.releaseBytes(pendingBytes);
+                try {
+                    sendResponse(encoder, response);
+                } catch (RuntimeException e) {
+                    // The caller is the partition's state machine, which one client's response must not interrupt.
+                    channel.pipeline().fireExceptionCaught(e);
+                }
             }
         };
 

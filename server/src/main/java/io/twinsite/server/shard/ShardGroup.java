@@ -1,5 +1,6 @@
 package io.twinsite.server.shard;
 
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.node.Shard;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -36,6 +37,13 @@ public final class ShardGroup {
                 runners.stream().map(runner -> runner.callShard(function)).toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Returns every shard's histogram of {@code stage}, without waiting for the shards. */
+    public List<LatencyHistogram> listHistograms(ShardLatencies.Stage stage) {
+        return runners.stream()
+                .map(runner -> runner.getLatencies().getHistogram(stage))
+                .toList();
     }
 
     /** Runs {@code action} on every shard. */

@@ -14,6 +14,7 @@ import io.twinsite.server.peer.PeerIdentity;
 import io.twinsite.server.peer.PeerLane;
 import io.twinsite.server.peer.PeerListener;
 import io.twinsite.server.peer.Sockets;
+import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.store.api.Request;
@@ -39,6 +40,8 @@ public final class ShardRunner implements PeerListener {
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
     private final Runnable pollTask = this::recordPoll;
+    private final ShardLatencies latencies;
+    private long turnStartNanos;
     private boolean isFlushScheduled;
     private boolean isPollTaskScheduled;
 
@@ -54,6 +57,7 @@ public final class ShardRunner implements PeerListener {
         turns = new TurnScheduler(eventLoop, this::flushShard);
         lane = new PeerLane(1 + shardIndex, eventLoop, identity, members, this);
         shard = shardFactory.apply(lane::sendFrame);
+        latencies = new ShardLatencies(shard.getReplicator().getStreamLatency());
         largeWrites = new LargeWriteQueue(new LargeWriteHost(), shardCount);
         prefetchQueue =
                 new PrefetchQueue(shard::prefetchDocument, input -> eventLoop.execute(() -> deliverInput(input)));
@@ -75,15 +79,26 @@ public final class ShardRunner implements PeerListener {
 
     /** May be called from any thread. */
     public void notifyWalSynced() {
-        eventLoop.execute(() -> deliverInput(shard::onWalSynced));
+        long syncEndNanos = System.nanoTime();
+        eventLoop.execute(() -> {
+            latencies.recordNanos(Stage.SHARD_WAKE_UP, System.nanoTime() - syncEndNanos);
+            deliverInput(shard::onWalSynced);
+        });
+    }
+
+    ShardLatencies getLatencies() {
+        return latencies;
     }
 
     void submitRequest(Request request, Consumer<Response> callback) {
         if (eventLoop.inEventLoop()) {
+            if (callback instanceof TimedCallback timedCallback) {
+                timedCallback.recordArrival(latencies);
+            }
             deliverInput(() -> prefetchQueue.runWhenLoaded(
                     request.key(),
                     LargeWriteQueue.estimateHeapBytes(request),
-                    () -> largeWrites.submitRequest(request, callback)));
+                    () -> submitLoadedRequest(request, callback)));
         } else {
             eventLoop.execute(() -> submitRequest(request, callback));
         }
@@ -128,6 +143,13 @@ public final class ShardRunner implements PeerListener {
         deliverInput(() -> shard.onPeerDisconnected(peer));
     }
 
+    private void submitLoadedRequest(Request request, Consumer<Response> callback) {
+        if (callback instanceof TimedCallback timedCallback) {
+            timedCallback.recordLoadEnd();
+        }
+        largeWrites.submitRequest(request, callback);
+    }
+
     private void deliverInput(Runnable input) {
         scheduleFlush();
         runOrFail(input);
@@ -136,13 +158,17 @@ public final class ShardRunner implements PeerListener {
     private void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
+            turnStartNanos = System.nanoTime();
             turns.scheduleTurn();
         }
     }
 
     private void flushShard() {
         isFlushScheduled = false;
+        long startNanos = turnStartNanos;
         runOrFail(shard::flush);
+        turnStartNanos = System.nanoTime();
+        latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();

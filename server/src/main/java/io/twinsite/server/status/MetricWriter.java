@@ -1,14 +1,21 @@
 package io.twinsite.server.status;
 
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.twinsite.model.LatencyHistogram;
+import io.twinsite.node.NodeId;
+import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +28,18 @@ final class MetricWriter {
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
     MetricWriter(NodeReport report) {
-        labels = Labels.of(
-                "site", report.node().site().getName(), "node", report.node().toString());
-        knowsAllLeaders =
-                report.shards().stream().allMatch(shard -> shard.blockedGroups().isEmpty());
+        this(
+                report.node(),
+                report.shards().stream().allMatch(shard -> shard.blockedGroups().isEmpty()));
+    }
+
+    MetricWriter(NodeId node) {
+        this(node, false);
+    }
+
+    private MetricWriter(NodeId node, boolean knowsAllLeaders) {
+        this.labels = Labels.of("site", node.site().getName(), "node", node.toString());
+        this.knowsAllLeaders = knowsAllLeaders;
     }
 
     MetricSnapshots buildSnapshots() {
@@ -63,6 +78,27 @@ final class MetricWriter {
                 .value((double) value)
                 .build();
         snapshots.metricSnapshot(CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(dataPoint)
+                .build());
+    }
+
+    /** Reports the sum of {@code histograms}. */
+    void addHistogram(String name, String help, List<LatencyHistogram> histograms) {
+        var buckets = ClassicHistogramBuckets.builder();
+        IntStream.range(0, LatencyHistogram.BUCKET_COUNT)
+                .forEach(bucket -> buckets.bucket(
+                        LatencyHistogram.getUpperBoundSeconds(bucket),
+                        sumValues(histograms.stream(), histogram -> histogram.getCount(bucket))));
+        var dataPoint = HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(buckets.build())
+                .sum(histograms.stream()
+                        .mapToDouble(LatencyHistogram::getSumSeconds)
+                        .sum())
+                .build();
+        snapshots.metricSnapshot(HistogramSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
                 .dataPoint(dataPoint)

@@ -48,6 +48,7 @@ public final class StatusRoutes {
         this.collector = collector;
         registry.register((MultiCollector)
                 () -> NodeMetrics.createSnapshots(collector.createLocalReport(), health.measureLocalHealth()));
+        registry.register((MultiCollector) () -> LatencyMetrics.createSnapshots(services));
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);

@@ -1,0 +1,49 @@
+package io.twinsite.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twinsite.model.LatencyHistogram;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** One shard's latency histograms, which only its thread records. */
+public final class ShardLatencies {
+    /** What a histogram times. The queue, load and commit times of a write add up to its request time. */
+    public enum Stage {
+        READ_REQUEST("From a decoded KV read to its response."),
+        EDIT_REQUEST("From a decoded KV attribute edit, such as an import, to its response."),
+        WRITE_REQUEST("From a decoded KV put or delete to its response."),
+        WRITE_QUEUE("The part of a write's request time until its shard's thread takes it."),
+        WRITE_LOAD("The part of a write's request time in which its document loads from disk."),
+        WRITE_COMMIT("The rest of a write's request time: any wait for a lock, the proposal and a majority's syncs."),
+        SHARD_TURN("From the first input of a shard's turn to the end of its flush."),
+        SHARD_WAKE_UP("From the end of a write-ahead log sync until the shard's thread handles it."),
+        STREAM("From the commit of a sampled write until the other site's acknowledgement arrives.");
+
+        private final String description;
+
+        Stage(String description) {
+            this.description = description;
+        }
+
+        public String getDescription() {
+            return description;
+        }
+    }
+
+    private final Map<Stage, LatencyHistogram> histograms = new EnumMap<>(Stage.class);
+
+    ShardLatencies(LatencyHistogram streamLatency) {
+        for (Stage stage : Stage.values()) {
+            histograms.put(stage, stage == Stage.STREAM ? streamLatency : new LatencyHistogram());
+        }
+    }
+
+    public LatencyHistogram getHistogram(Stage stage) {
+        return requireNonNull(histograms.get(stage));
+    }
+
+    void recordNanos(Stage stage, long nanos) {
+        getHistogram(stage).recordNanos(nanos);
+    }
+}
