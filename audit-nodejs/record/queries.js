@@ -21,15 +21,19 @@ export const readConflicts = async (client, keyPrefix) => {
   do {
     const page = await client.getJson(`/v1/conflicts?scope=all&key_prefix=${keyPrefix}&limit=500${cursor}`);
     // The checks themselves decide which records a site that went backward may have lost.
-    if (page.code || page.notes.some((/** @type {string} */ note) => !/ detected before .* may be missing/.test(note))) {
+    if (
+      page.code ||
+      page.notes.some((/** @type {string} */ note) => !/ detected before .* may be missing/.test(note))
+    ) {
       throw new Error(`conflict log is incomplete: keyPrefix=${keyPrefix}, cause=${page.detail ?? page.notes}`);
     }
     records.push(...page.conflicts);
     cursor = page.next_cursor && `&cursor=${encodeURIComponent(page.next_cursor)}`;
   } while (cursor);
-  return records.map(({ key, lost_at, loser, winner }) => ({
+  return records.map(({ key, lost_at, reason, loser, winner }) => ({
     site: lost_at,
     key,
+    reason,
     loser: formatVersion(loser.version),
     winner: formatVersion(winner.version),
     body: loser.deleted ? undefined : Buffer.from(loser.body_base64 ?? "", "base64").toString(),

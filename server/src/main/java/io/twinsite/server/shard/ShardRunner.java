@@ -16,6 +16,7 @@ import io.twinsite.server.peer.PeerListener;
 import io.twinsite.server.peer.Sockets;
 import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -110,6 +111,9 @@ public final class ShardRunner implements PeerListener {
             try {
                 result.complete(function.apply(shard));
             } catch (DamagedDocumentException e) {
+                result.completeExceptionally(e);
+            } catch (DamagedPartitionException e) {
+                shard.getDamageBarrier().reportDamage(e);
                 result.completeExceptionally(e);
             } catch (StorageException e) {
                 throw e;

@@ -77,6 +77,8 @@ public final class NodeProcess {
             close();
             throw failure;
         }
+        var holders = HolderReports.startCollecting(cluster, node, this, clock);
+        shards.forEach(shard -> shard.setHolderFinder(holders::findNodes));
         shards.forEach(this::scheduleTick);
         pollDisk();
     }
@@ -141,6 +143,7 @@ public final class NodeProcess {
             }
             scheduler.addCoverage(
                     "repair.records", shard.getRecordRepairer().getStatus().repairedRecordCount());
+            scheduler.addCoverage("repair.replicas", shard.getRaft().getRepairCount());
             shard.close();
         }
         dictionaries.close();

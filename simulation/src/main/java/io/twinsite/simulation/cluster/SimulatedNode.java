@@ -5,6 +5,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.memory.MemoryDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,10 @@ public final class SimulatedNode {
     private final NodeId id;
     private final int index;
     private final SimulatedVolume volume = new SimulatedVolume(this);
+    private final SimulatedWallClock wallClock;
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
-    private long clockOffsetNanos;
     private boolean isEnabled;
     private boolean hadDiskFault;
 
@@ -30,6 +31,7 @@ public final class SimulatedNode {
         this.scheduler = cluster.getScheduler();
         this.id = id;
         this.index = index;
+        this.wallClock = new SimulatedWallClock(scheduler);
         this.disks = NodeDisks.createEmpty(cluster.getSettings());
     }
 
@@ -53,8 +55,8 @@ public final class SimulatedNode {
         return process;
     }
 
-    long getClockOffsetNanos() {
-        return clockOffsetNanos;
+    public SimulatedWallClock getWallClock() {
+        return wallClock;
     }
 
     /** Returns the monotonic clock's origin, which is {@code newOriginNanos} only if the machine was stopped. */
@@ -66,7 +68,7 @@ public final class SimulatedNode {
     }
 
     public void stepClock(long stepNanos) {
-        clockOffsetNanos += stepNanos;
+        wallClock.addOffset(stepNanos);
     }
 
     /** Starts the process if it is not running, and restarts it whenever a storage failure halts it. */
@@ -105,18 +107,23 @@ public final class SimulatedNode {
         disks.walDisk().flipRandomBit(scheduler.getRandom());
     }
 
-    /** Does what the server does after a storage failure. One that no fault explains is a bug, and ends the run. */
+    public void failLogSector() {
+        disks = new NodeDisks(disks.walDisk(), disks.engine(), true);
+        disks.walDisk().failRandomSector(scheduler.getRandom());
+    }
+
+    /** Does what the server does after an injected I/O error. Any other failure, damage included, is a bug and ends the run. */
     void haltProcess(StorageException failure) {
-        boolean isCorruption = failure instanceof CorruptionException;
-        if (!(isCorruption ? disks.hasFlippedBit() : hadDiskFault)) {
+        if (!hadDiskFault || failure instanceof CorruptionException || !isCausedByIo(failure)) {
             throw failure;
         }
         exitProcess();
-        if (isCorruption) {
-            disks = NodeDisks.createEmpty(cluster.getSettings());
-        }
-        scheduler.addCoverage(isCorruption ? "node.corruption_detected" : "node.halted_by_disk", 1);
+        scheduler.addCoverage("node.halted_by_disk", 1);
         scheduler.scheduleWithin(MAX_SUPERVISOR_DELAY, this::startIfEnabled);
+    }
+
+    private static boolean isCausedByIo(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof IOException || isCausedByIo(failure.getCause()));
     }
 
     private void startIfEnabled() {
