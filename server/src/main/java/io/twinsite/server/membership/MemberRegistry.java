@@ -3,13 +3,10 @@ package io.twinsite.server.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.node.NodeId;
-import io.twinsite.protocol.config.ConfigFiles;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,13 +22,13 @@ final class MemberRegistry {
     private static final long CONFIGURED_VERSION = 0;
 
     private final NodeConfig config;
-    private final Path file;
+    private final MemberFile file;
     private volatile MemberTable table;
 
     MemberRegistry(NodeConfig config) {
         this.config = config;
-        file = config.dataDirectory().resolve(FILE_NAME);
-        MemberTable storedTable = Files.exists(file) ? ConfigFiles.read(file, MemberTable.class) : MemberTable.EMPTY;
+        file = new MemberFile(config.dataDirectory().resolve(FILE_NAME));
+        MemberTable storedTable = file.readTable();
         table = storedTable.mergeEntries(
                 config.getSelf().initial() ? List.of() : List.of(createConfiguredEntry(config.getSelf())));
     }
@@ -76,7 +73,7 @@ final class MemberRegistry {
     synchronized void mergeEntries(List<MemberTable.Entry> entries) {
         MemberTable merged = table.mergeEntries(entries);
         if (!merged.equals(table)) {
-            ConfigFiles.write(file, merged);
+            file.writeTable(merged);
             merged.entries().stream()
                     .filter(entry -> !table.entries().contains(entry))
                     .forEach(entry -> LOG.info(
