@@ -137,9 +137,9 @@ final class Election {
 
     /** A damaged replica cannot serve. It leads only to give its log to a voter that would not get its vote otherwise. */
     private boolean canSupplyEntries() {
+        boolean canServe = !replica.isDamaged() && !replica.lacksEntry();
         return !replica.isMembershipUncertain()
-                && !replica.lacksEntry()
-                && (!replica.isDamaged() || isCampaigning() || recovery.reports.hasVoterBehindLog());
+                && (canServe || isCampaigning() || recovery.reports.hasVoterBehindLog());
     }
 
     private boolean isAcceptable(long term, LogPosition candidateLast) {

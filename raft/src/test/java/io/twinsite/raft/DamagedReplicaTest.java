@@ -3,6 +3,8 @@ package io.twinsite.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.BlockedCause;
+import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DamagedReplicaTest {
@@ -102,6 +104,25 @@ class DamagedReplicaTest {
     }
 
     @Test
+    void replicasThatLackOldEntrySupplyNewOnesToIntactReplica() {
+        cluster.commitValues(0, 5);
+        cluster.getNode(2).killProcess();
+        restartWithoutThirdEntryAndEngine(2);
+        cluster.waitUntilConverged();
+        cluster.getNode(1).killProcess();
+        cluster.waitUntil(() -> cluster.findLeaderId(0) > 1);
+        long value = cluster.commitValues(0, 5);
+        cluster.getNode(2).killProcess();
+        cluster.getNode(3).killProcess();
+
+        List.of(2, 3).forEach(this::restartWithoutThirdEntryAndEngine);
+        cluster.getNode(1).startProcess();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getValues(1, 0)).contains(value);
+    }
+
+    @Test
     void reportsFollowerWithHungSyncAsBehind() {
         cluster.getNode(2).maxSyncMillis = 60_000;
         cluster.getNode(2).minSyncMillis = 60_000;
@@ -116,5 +137,12 @@ class DamagedReplicaTest {
 
     private SimulatedStateMachine getStateMachine(int nodeId, int groupId) {
         return cluster.getNode(nodeId).stateMachines.get(groupId);
+    }
+
+    private void restartWithoutThirdEntryAndEngine(int nodeId) {
+        var logStore = cluster.getNode(nodeId).copyDisk().logStore();
+        logStore.damageEntry(0, 3);
+        cluster.getNode(nodeId).replaceDisk(new SimulatedNode.Disk(logStore, new TreeMap<>()));
+        cluster.getNode(nodeId).startProcess();
     }
 }
