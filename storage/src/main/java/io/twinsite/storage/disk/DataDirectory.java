@@ -1,7 +1,8 @@
 package io.twinsite.storage.disk;
 
-import io.twinsite.files.AtomicFiles;
+import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
+import io.twinsite.files.RedundantFile;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.storage.StorageException;
@@ -18,15 +19,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes and checked against the node's identity. */
 public final class DataDirectory implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String FORMAT_VERSION_KEY = "format_version";
 
     private static final String LOCK_FILE = "lock";
     private static final String IDENTITY_FILE = "identity.properties";
     private static final String CURRENT_DATA = "current";
     private static final String QUARANTINED_DATA = "quarantine";
+    private static final String IDENTITY_REMEDY =
+            "; if this is the node's own directory and the file is damaged, replace it with" + " another node's "
+                    + IDENTITY_FILE + ", correct its node_name, and keep all other files";
 
     private final Path root;
     private final FileChannel lockChannel;
@@ -146,24 +153,39 @@ public final class DataDirectory implements AutoCloseable {
 
     private void verifyIdentity() throws IOException {
         Path identityFile = root.resolve(IDENTITY_FILE);
+        var redundantFile = new RedundantFile(identityFile);
+        if (redundantFile.restoreFromCopy()) {
+            LOGGER.warn("restored the identity from its copy: file={}", identityFile);
+        }
         if (!Files.exists(identityFile)) {
             if (Files.exists(root.resolve(CURRENT_DATA))) {
-                throw new StorageException("data directory holds data but no identity: missing_file=" + identityFile);
+                throw new StorageException(
+                        "data directory holds data but no identity: missing_file=" + identityFile + IDENTITY_REMEDY);
             }
             writeIdentity(ClusterVersion.V1);
         }
         var stored = new Properties();
         try (var reader = Files.newBufferedReader(identityFile)) {
             stored.load(reader);
+        } catch (IOException | IllegalArgumentException exception) {
+            throw new StorageException("cannot read the identity: file=" + identityFile + IDENTITY_REMEDY, exception);
         }
         clusterVersion.activateVersion(parseFormatVersion(stored.getProperty(FORMAT_VERSION_KEY)));
         identity.toProperties().forEach((name, expected) -> {
             if (!expected.equals(stored.getProperty(name))) {
                 throw new StorageException(
                         "data directory has a different %s: data_directory=%s, stored=%s, expected=%s"
-                                .formatted(name, root, stored.getProperty(name), expected));
+                                        .formatted(name, root, stored.getProperty(name), expected)
+                                + getRemedyIfUnverified());
             }
         });
+        redundantFile.renewCopy();
+    }
+
+    // An identity that equals its checksummed copy is not damaged.
+    private String getRemedyIfUnverified() {
+        Path copy = new RedundantFile(root.resolve(IDENTITY_FILE)).getCopy();
+        return ChecksummedFiles.readText(copy).isPresent() ? "" : IDENTITY_REMEDY;
     }
 
     private int parseFormatVersion(String text) {
@@ -172,7 +194,8 @@ public final class DataDirectory implements AutoCloseable {
         } catch (NumberFormatException | MalformedDataException exception) {
             throw new StorageException(
                     "data directory has an unknown format_version: data_directory=%s, stored=%s, latest_supported=%d"
-                            .formatted(root, text, ClusterVersion.LATEST),
+                                    .formatted(root, text, ClusterVersion.LATEST)
+                            + getRemedyIfUnverified(),
                     exception);
         }
     }
@@ -183,7 +206,7 @@ public final class DataDirectory implements AutoCloseable {
         properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(formatVersion));
         var text = new StringWriter();
         properties.store(text, "Twinsite data directory");
-        AtomicFiles.writeText(root.resolve(IDENTITY_FILE), text.toString());
+        new RedundantFile(root.resolve(IDENTITY_FILE)).writeText(text.toString());
     }
 
     private void createDataDirectories() throws IOException {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     private static final Identity IDENTITY = new Identity("cluster-a", "east-1", 1024);
@@ -49,6 +51,36 @@ class DataDirectoryTest {
 
         assertThatThrownBy(() -> DataDirectory.open(root, new Identity("cluster-a", "east-2", 1024)))
                 .hasMessageContainingAll("node_name", "stored=east-1", "expected=east-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity.properties", "identity.properties.copy"})
+    void repairsFlippedBitInAnyByteOfIdentity(String name) throws IOException {
+        try (var directory = DataDirectory.open(root, IDENTITY)) {
+            directory.activateClusterVersion(2);
+        }
+        Path file = root.resolve(name);
+        byte[] intactContent = Files.readAllBytes(file);
+
+        for (int offset = 0; offset < intactContent.length; offset++) {
+            byte[] content = intactContent.clone();
+            content[offset] ^= (byte) (1 << (offset % Byte.SIZE));
+            Files.write(file, content);
+
+            try (var directory = DataDirectory.open(root, IDENTITY)) {
+                assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(2);
+            }
+            assertThat(file).hasBinaryContent(intactContent);
+        }
+    }
+
+    @Test
+    void namesRemedyIfIdentityAndItsCopyAreDamaged() throws IOException {
+        DataDirectory.open(root, IDENTITY).close();
+        Files.write(root.resolve("identity.properties"), new byte[] {-1});
+        Files.write(root.resolve("identity.properties.copy"), new byte[] {-1});
+
+        assertThatThrownBy(() -> DataDirectory.open(root, IDENTITY)).hasMessageContaining("keep all other files");
     }
 
     @Test

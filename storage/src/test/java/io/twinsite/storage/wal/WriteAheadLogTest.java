@@ -124,6 +124,14 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void treatsUnreadableSectorAsLostCommit() throws IOException {
+        commitEntries(2);
+        disk.failSector(FIRST_FILE, 2L * Disk.BLOCK_BYTES);
+
+        assertLogEndUncertain(disk);
+    }
+
+    @Test
     void reportsMissingSegment() throws IOException {
         commitEntries(2 * BLOCKS_PER_SEGMENT);
 
