@@ -33,7 +33,7 @@ final class FollowerProgress {
     private final RaftContext shard;
     private final GroupLog log;
     private final AppendWindow window;
-    private final RepairRequest repairRequest;
+    private final StateVerification verification;
     private State state = State.REPLICATING;
     private @Nullable SnapshotSender snapshot;
 
@@ -55,12 +55,20 @@ final class FollowerProgress {
     /** Whether the snapshot replaces damaged state, so that an acknowledgement does not make it unnecessary. */
     private boolean isRepairing;
 
+/** A damaged replica repeats its request for as long as it needs a snapshot. */
+private long repairRequestExpiryMillis;
+
+private long minRepairIndex;
+
+/** Whether a snapshot would replace state, and must therefore wait for the {@link #verification}. */
+private boolean needsVerification;
+
     FollowerProgress(Replica replica, Peer peer, FollowerSet followers) {
         this.replica = replica;
         this.shard = replica.shard;
         this.log = replica.log;
         this.peer = peer;
-        this.repairRequest = new RepairRequest(replica);
+        this.verification = new StateVerification(replica);
         this.window = new AppendWindow(log, peer, () -> followers.isSpareVoter(this), this::sendPending);
         // The last entry is the one that started the term or added this replica.
         this.nextIndex = log.getLastIndex();
@@ -87,7 +95,7 @@ final class FollowerProgress {
     boolean isCaughtUp() {
         return isAvailable()
                 && state == State.REPLICATING
-                && !repairRequest.isPending()
+                && !isRepairRequested()
                 && nextIndex > replica.getCommitIndex()
                 && matchIndex
                         >= Math.max(
@@ -167,7 +175,8 @@ final class FollowerProgress {
             case AppendRejected rejected -> onRejected(rejected);
             case Message.SnapshotRequest(long minIndex) -> {
                 if (!isRepairing) {
-                    repairRequest.renewRequest(minIndex);
+                    minRepairIndex = minIndex;
+repairRequestExpiryMillis = shard.getNowMillis() + shard.settings.getSettleTimeMillis();
                 }
             }
             case SnapshotProgress progress -> {
@@ -188,10 +197,7 @@ final class FollowerProgress {
         if (!peer.isReachable()) {
             return false;
         }
-        if (state == State.REPLICATING && repairRequest.verifyNextChunk()) {
-            startSnapshot();
-            isRepairing = true;
-        }
+        continueVerification();
         boolean isAwaitingReply = state != State.REPLICATING || matchIndex < nextIndex - 1 || isRecovering;
         if (isAwaitingReply && shard.getNowMillis() >= probeMillis) {
             // An empty append finds out whether entries were lost or are only slow, and duplicates nothing.
@@ -204,7 +210,7 @@ final class FollowerProgress {
             sentCommitIndex = getDeliverableCommitIndex();
             replica.send(peer, new Commit(sentCommitIndex));
         }
-        return isAwaitingReply || isCommitUnsent || matchIndex < log.getLastIndex() || repairRequest.isPending();
+        return isAwaitingReply || isCommitUnsent || matchIndex < log.getLastIndex() || isRepairRequested();
     }
 
     void sendPending() {
@@ -228,8 +234,21 @@ final class FollowerProgress {
         state = State.CLOSED;
     }
 
-    private void releaseResources() {
-        repairRequest.releaseExport();
+    private boolean isRepairRequested() { return shard.getNowMillis() < repairRequestExpiryMillis; }
+
+// A damaged replica receives entries meanwhile, because commits may need it.
+private void continueVerification() {
+if (state == State.SNAPSHOTTING && needsVerification) {
+needsVerification = !verification.verifyNextChunks();
+} else if (state != State.REPLICATING || !isRepairRequested()) {
+verification.releaseExport();
+} else if (replica.stateMachine.getAppliedIndex() >= minRepairIndex && verification.verifyNextChunks()) {
+repairRequestExpiryMillis = 0;
+startSnapshot(false);
+isRepairing = true;
+} }
+
+private void releaseResources() { verification.releaseExport();
         isRepairing = false;
         window.releaseThrough(Long.MAX_VALUE);
         if (snapshot != null) {
@@ -269,9 +288,7 @@ final class FollowerProgress {
         long possibleMatch = log.findPossibleMatch(rejected.hint());
         matchIndex = Math.clamp(possibleMatch, 0, matchIndex);
         startProbing(possibleMatch + 1);
-        if (possibleMatch < log.getBaseIndex()) {
-            state = State.SNAPSHOTTING;
-        }
+        if (possibleMatch < log.getBaseIndex()) { startSnapshot(rejected.hint().index() > 0); }
     }
 
     private void startProbing(long index) {
@@ -283,8 +300,7 @@ final class FollowerProgress {
         recordProgress();
     }
 
-    private void startSnapshot() {
-        startProbing(nextIndex);
+    private void startSnapshot(boolean isVerificationNeeded) { startProbing(nextIndex); needsVerification = isVerificationNeeded;
         state = State.SNAPSHOTTING;
     }
 
@@ -294,8 +310,7 @@ final class FollowerProgress {
         }
         while (state == State.REPLICATING && nextIndex <= log.getLastIndex()) {
             if (nextIndex <= log.getUnreadableIndex()) {
-                startSnapshot();
-                return;
+                startSnapshot(nextIndex > 1); return;
             }
             List<LogEntry> entries = window.acquireEntries(nextIndex);
             if (entries.isEmpty()) {
@@ -324,7 +339,7 @@ final class FollowerProgress {
 
     private void sendSnapshot() {
         if (snapshot == null) {
-            if (SnapshotSender.canStart(replica)) {
+            if (!needsVerification && SnapshotSender.canStart(replica)) {
                 snapshot = new SnapshotSender(replica, peer);
             }
         } else if (snapshot.isComplete() || snapshot.isStalled()) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * this replica, and it makes an interrupted import equal to an empty replica that knows the committed position. The
  * state machine is discarded only once that is durable: an empty one beside the old log would count as a lost disk.
  *
- * <p>A damaged replica keeps its log, because commits may have counted on it.
+ * <p>A damaged replica keeps its log, because commits may have counted on it. A leader offers a snapshot to a replica
+ * with data only after its {@link StateVerification}.
  */
 final class SnapshotReceiver {
     private static final class Transfer {

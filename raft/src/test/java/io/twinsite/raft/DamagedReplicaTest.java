@@ -123,7 +123,25 @@ class DamagedReplicaTest {
     }
 
     @Test
-    void reportsFollowerWithHungSyncAsBehind() {
+void staleReplicaKeepsItsStateIfLeaderCannotReadItsOwn() {
+long value = cluster.commitValues(0, 5);
+cluster.waitUntilConverged();
+cluster.network.isolateNode(3);
+cluster.commitValues(0, 5);
+cluster.loop.advanceTime(1_000);
+for (int nodeId : List.of(1, 2)) {
+cluster.getNode(nodeId).scheduleTurn(0, () -> cluster.getNode(nodeId).compactLogs(true));
+getStateMachine(nodeId, 0).addLatentDamage();
+}
+
+cluster.network.healLinks();
+cluster.loop.advanceTime(30_000);
+
+assertThat(cluster.getValues(3, 0)).contains(value);
+}
+
+@Test
+void reportsFollowerWithHungSyncAsBehind() {
         cluster.getNode(2).maxSyncMillis = 60_000;
         cluster.getNode(2).minSyncMillis = 60_000;
 
