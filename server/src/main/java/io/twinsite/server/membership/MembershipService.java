@@ -65,6 +65,8 @@ public final class MembershipService {
             }
         });
         startLoop(
+                "holder-reports", new HolderReportCollector(services, registry, exchange, control)::collectIfRequested);
+        startLoop(
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
         startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
