@@ -1,5 +1,7 @@
 package io.twinsite.node.placement;
 
+import java.util.function.Predicate;
+
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.raft.GroupStatus;
@@ -103,8 +105,9 @@ public final class SiteReplicas {
                 .max(Comparator.comparingLong(replica -> replica.status().term()));
     }
 
-    Optional<Replica> findMostCompleteReplica(int partition) {
-        return getReplicas(partition).stream()
+    Optional<Replica> findMostCompleteReplica(int partition) { return findMostCompleteReplica(partition, _ -> true); }
+
+Optional<Replica> findMostCompleteReplica(int partition, Predicate<GroupStatus> filter) { return getReplicas(partition).stream().filter(replica -> filter.test(replica.status()))
                 .max(Comparator.comparing(
                         Replica::status,
                         Comparator.comparing(GroupStatus::hasData)
