@@ -1,5 +1,7 @@
 package io.twinsite.server.gateway;
 
+import io.twinsite.storage.DamagedPartitionException;
+
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.node.Shard;
@@ -130,7 +132,10 @@ public final class LocalReplicas {
         for (int attempt = 1; ; attempt++) {
             try {
                 return runTaskOnce(shardIndex, task);
-            } catch (DamagedDocumentException exception) {
+            } catch (DamagedPartitionException _) {
+// The replica has given up its leadership.
+throw new NotLeaderException();
+} catch (DamagedDocumentException exception) {
                 if (attempt == MAX_REPAIR_ATTEMPTS) {
                     throw new ApiException(
                             ProblemCode.DATA_LOST,
