@@ -140,9 +140,7 @@ final class Replica {
     }
 
     /** Returns the next chunk of {@code export}, which is empty if the export met damage. */
-    byte @Nullable [] readChunk(SnapshotExport export) {
-        try {
-            return export.readChunk(shard.settings.snapshotChunkBytes());
+    byte @Nullable [] readChunk(SnapshotExport export, int targetBytes) { try { return export.readChunk(targetBytes);
         } catch (RuntimeException failure) {
             confineFailure(failure);
             return NO_PAYLOAD;

@@ -62,7 +62,7 @@ final class SnapshotSender {
                 transmitMessage(unacknowledgedMessage);
             }
         } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable()) {
-            byte[] chunk = replica.readChunk(source);
+            byte[] chunk = replica.readChunk(source, shard.settings.snapshotChunkBytes());
             if (chunk != null && chunk.length == 0) {
                 hasExportFailed = true;
                 stallMillis = shard.getNowMillis() + shard.settings.electionTimeoutMillis();

@@ -10,6 +10,8 @@ final class StateVerification {
     /** Lets a small state end in the tick in which it starts. */
     private static final int CHUNKS_PER_TICK = 2;
 
+private static final int CHUNK_BYTES = 128 << 10;
+
     private final Replica replica;
     private final RaftContext shard;
     private @Nullable SnapshotExport export;
@@ -32,7 +34,7 @@ final class StateVerification {
             shard.snapshotExports.acquire(1);
         }
         for (int count = 0; count < CHUNKS_PER_TICK; count++) {
-            byte[] chunk = replica.readChunk(current);
+            byte[] chunk = replica.readChunk(current, CHUNK_BYTES);
             if (chunk == null || chunk.length == 0) {
                 retryMillis = chunk == null ? 0 : shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
                 releaseExport();

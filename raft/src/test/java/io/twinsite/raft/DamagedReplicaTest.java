@@ -70,7 +70,23 @@ class DamagedReplicaTest {
     }
 
     @Test
-    void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
+void forcedRecoveryEndsBlockOfDamagedGroup() {
+cluster.commitValues(0, 5);
+cluster.waitUntilConverged();
+cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
+cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
+cluster.loop.advanceTime(5_000);
+
+cluster.getNode(1).scheduleTurn(0, () -> cluster.getNode(1).raft.forceRecovery(0, List.of(1, 2, 3)));
+cluster.waitUntilConverged();
+
+long value = cluster.commitValues(0, 1);
+cluster.waitUntilConverged();
+assertThat(cluster.getValues(2, 0)).contains(value);
+}
+
+@Test
+void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
         long value = cluster.commitValues(0, 5);
         cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
 
