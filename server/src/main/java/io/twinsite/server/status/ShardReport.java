@@ -99,6 +99,6 @@ public record ShardReport(
                 shard.getStoreContext().getBacklogBudget().getUsedBytes(),
                 shard.getClockSkewMillis(),
                 shard.getSiteClock().getStatus(),
-                new ShardDamage(shard.getRecordRepairer().getStatus(), damagedCount, 0));
+                new ShardDamage(shard.getRecordRepairer().getStatus(), damagedCount, shard.getRaft().getRepairCount()));
     }
 }
