@@ -8,4 +8,4 @@
 
 **What failed.** A damaged candidate never won at first, because a granted pre-vote removed the report that justified its campaign.
 
-**Not built.** Repair of single partitions in RocksDB. Deleting a key range leaves the damaged block, on which a compaction is expected to fail, so it needs a copy of the readable ranges into a new database.
+Damage in RocksDB is the subject of [partition-repair.md](partition-repair.md).
