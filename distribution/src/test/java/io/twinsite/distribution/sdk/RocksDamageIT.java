@@ -1,5 +1,17 @@
 package io.twinsite.distribution.sdk;
 
+import io.twinsite.protocol.http.SiteStatus;
+
+import io.twinsite.model.Key;
+
+import java.util.stream.IntStream;
+
+import java.util.Collections;
+
+import java.nio.file.Files;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
@@ -24,26 +36,20 @@ class RocksDamageIT {
     static final TestCluster CLUSTER = new TestCluster("--set=wal_size=16MiB");
 
     private static final List<String> NODES = List.of("east-1", "east-2", "east-3");
-    private static final int DOCUMENT_COUNT = 600;
+    private static final int PARTITION_COUNT = 16;
+private static final int DOCUMENT_COUNT = 900;
     private static final int RANDOM_BYTES_PER_BODY = 96 << 10;
 
     @Test
     void keepsUnshippedWritesWithFlippedBitsOnEveryNode() throws IOException {
         CLUSTER.getLink().cutLink();
-        for (int number = 0; number < DOCUMENT_COUNT; number++) {
-            CLUSTER.putDocument("east", "key-" + number, createBody(number));
-        }
-        Conditions.waitUntil(
-                "the backlog is in table files",
-                () -> NODES.stream()
-                        .allMatch(node -> findLargestFile(node, ".sst").isPresent()));
+writeDocuments("key-");
 
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < NODES.size(); index++) {
-            // A blob file is in partition order, so each node loses another partition.
-            flipBit(NODES.get(index), ".blob", (index + 0.5) / NODES.size());
-            flipBit(NODES.get(index), ".sst", 0);
-            flipBit(NODES.get(index), ".log", 0.5);
+            flipBitInBacklog(NODES.get(index), findFirstKey("key-", index));
+            flipBitInLargestFile(NODES.get(index), ".sst", 0);
+            flipBitInLargestFile(NODES.get(index), ".log", 0.5);
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
         CLUSTER.getLink().healLink();
@@ -55,16 +61,52 @@ class RocksDamageIT {
         for (int number = 0; number < DOCUMENT_COUNT; number++) {
             CLUSTER.assertDocument("west", "key-" + number, createBody(number));
         }
-        assertThat(listRepairCounts()).allMatch(count -> count <= 3);
+        assertThat(listRepairCounts()).containsOnly(1L);
         for (String node : NODES) {
             assertThat(getDataDirectory(node).resolve("quarantine")).doesNotExist();
         }
     }
 
-    private static List<Long> listRepairCounts() {
-        return CLUSTER.getStatus().sites().stream()
-                .flatMap(site -> site.nodes().stream())
-                .filter(node -> NODES.contains(node.name()))
+    @Test
+void blocksOnlyPartitionThatIsDamagedOnEveryNodeUntilForcedRecovery() throws IOException {
+String shippedKey = findFirstKey("shipped-", 0);
+CLUSTER.putDocument("east", shippedKey, "shipped");
+CLUSTER.waitForDocument("west", shippedKey, "shipped");
+CLUSTER.getLink().cutLink();
+writeDocuments("unshipped-");
+
+NODES.forEach(node -> CLUSTER.getNode(node).kill());
+for (String node : NODES) { flipBitInBacklog(node, findFirstKey("unshipped-", 0)); }
+CLUSTER.startNodes(NODES.toArray(String[]::new));
+CLUSTER.getLink().healLink();
+
+Conditions.waitUntilAsserted(() -> {
+assertThat(getEastStatus().nodes()).allMatch(node -> node.integrity() != null && node.integrity().damagedReplicaCount() == 1);
+assertThat(getEastStatus().servingPartitionCount()).isEqualTo(PARTITION_COUNT - 1);
+});
+Conditions.waitUntilAsserted(() -> CLUSTER.runTwinsite("cluster", "recover", "--site=east", "--yes").assertSuccess());
+CLUSTER.waitUntilHealthy();
+CLUSTER.assertDocument("east", shippedKey, "shipped");
+CLUSTER.assertSitesIdentical();
+}
+
+/** Writes enough for RocksDB to move the first documents' backlog into blob files. */
+private static void writeDocuments(String prefix) {
+for (int number = 0; number < DOCUMENT_COUNT; number++) { CLUSTER.putDocument("east", prefix + number, createBody(number)); }
+Conditions.waitUntil("the backlog is in table files", () -> NODES.stream().allMatch(node -> listFiles(node, ".blob").size() > 1));
+}
+
+private static String findFirstKey(String prefix, int partition) {
+return IntStream.range(0, DOCUMENT_COUNT).mapToObj(number -> prefix + number)
+.filter(key -> Key.of(key).getPartition(PARTITION_COUNT) == partition).findFirst().orElseThrow();
+}
+
+private static SiteStatus getEastStatus() {
+return CLUSTER.getStatus().sites().stream().filter(site -> site.name().equals("east")).findFirst().orElseThrow();
+}
+
+private static List<Long> listRepairCounts() {
+        return getEastStatus().nodes().stream()
                 .map(node -> node.integrity() == null ? 0 : node.integrity().repairedReplicaCount())
                 .toList();
     }
@@ -75,22 +117,29 @@ class RocksDamageIT {
         return Base64.getEncoder().encodeToString(bytes);
     }
 
-    private static void flipBit(String node, String suffix, double positionFraction) throws IOException {
-        try (var file = new RandomAccessFile(findLargestFile(node, suffix).orElseThrow(), "rw")) {
-            long position = (long) (file.length() * positionFraction);
-            file.seek(position);
-            int value = file.read();
-            file.seek(position);
-            file.write(value ^ 1);
-        }
-    }
+private static void flipBitInBacklog(String node, String key) throws IOException {
+// A mutation holds its key after the key's length.
+String encodedKey = (char) key.length() + key;
+for (File file : listFiles(node, ".blob")) {
+int position = Files.readString(file.toPath(), ISO_8859_1).indexOf(encodedKey);
+if (position >= 0) { flipBit(file, position); return; }
+}
+throw new AssertionError("no blob file holds the key: node=%s, key=%s".formatted(node, key));
+}
 
-    private static Optional<File> findLargestFile(String node, String suffix) {
-        File directory =
-                getDataDirectory(node).resolve("current/engine/rocksdb").toFile();
-        return Arrays.stream(directory.listFiles((_, name) -> name.endsWith(suffix)))
-                .max(Comparator.comparingLong(File::length));
-    }
+private static void flipBitInLargestFile(String node, String suffix, double positionFraction) throws IOException {
+File file = Collections.max(listFiles(node, suffix), Comparator.comparingLong(File::length));
+flipBit(file, (long) (file.length() * positionFraction));
+}
+
+private static void flipBit(File path, long position) throws IOException {
+try (var file = new RandomAccessFile(path, "rw")) { file.seek(position); int value = file.read(); file.seek(position); file.write(value ^ 1); }
+}
+
+private static List<File> listFiles(String node, String suffix) {
+File directory = getDataDirectory(node).resolve("current/engine/rocksdb").toFile();
+return List.of(directory.listFiles((_, name) -> name.endsWith(suffix)));
+}
 
     private static Path getDataDirectory(String node) {
         return CLUSTER.getLocalCluster().getDataDirectory(NodeName.parse(node));
