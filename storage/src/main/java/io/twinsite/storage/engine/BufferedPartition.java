@@ -33,6 +33,7 @@ final class BufferedPartition implements PartitionStorage {
     private boolean isDirty;
     private boolean isImporting;
     private boolean isPurgePending;
+private int undurablePurgeCount;
     private long appliedIndex;
     private long frozenIndex;
     private long durableIndex;
@@ -153,7 +154,12 @@ final class BufferedPartition implements PartitionStorage {
         markDirty();
     }
 
-    void markDirty() {
+    /** Ignores damage to records that are being deleted. The store repeats a report that is still true afterwards. */
+void onStoreDamaged(String cause) {
+if (!isPurgePending && undurablePurgeCount == 0) { markDamaged(cause); }
+}
+
+void markDirty() {
         isDirty = true;
         shard.markDirty();
     }
@@ -196,7 +202,8 @@ final class BufferedPartition implements PartitionStorage {
         }
         if (isPurgePending) {
             isPurgePending = false;
-            flush.add(new FrozenChanges(this::deleteInternalSpaces, () -> {}));
+undurablePurgeCount++;
+flush.add(new FrozenChanges(this::deleteInternalSpaces, () -> undurablePurgeCount--));
         }
         components.forEach(component -> component.freezeChanges(flush));
         var writer = new ByteWriter();

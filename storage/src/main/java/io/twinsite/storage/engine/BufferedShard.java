@@ -86,14 +86,11 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public void tick(long monotonicNanos, IntConsumer flushListener) {
-        if (runningFlush != null && runningFlush.commit != null && runningFlush.commit.isDone()) {
+store.getDamage().drainDamage(this::hasPartition, (cause, partition) -> partitions.get(partition / options.shardCount()).onStoreDamaged(cause));
+if (runningFlush != null && runningFlush.commit != null && runningFlush.commit.isDone()) {
             throwIfFailed(runningFlush.commit);
             completeFlush(runningFlush, flushListener);
         }
-        store.getDamage()
-                .drainDamage(
-                        this::hasPartition,
-                        (cause, partition) -> getPartition(partition).markDamaged(cause));
         if ((backend.isFlushAwaited() || isDirty) && flushDeadlineNanos == Long.MAX_VALUE) {
             flushDeadlineNanos = monotonicNanos + options.flushInterval().toNanos();
         }

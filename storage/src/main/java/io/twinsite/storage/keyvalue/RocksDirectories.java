@@ -13,26 +13,27 @@ record RocksDirectories(Path current) {
         return current.resolveSibling(current.getFileName() + ".copy");
     }
 
-    Path getReplaced() {
+    Path getCompleteCopy() { return current.resolveSibling(current.getFileName() + ".complete"); }
+
+Path getReplaced() {
         return current.resolveSibling(current.getFileName() + ".damaged");
     }
 
     /** Completes a replacement that a crash interrupted between its renames, or deletes an incomplete copy. */
     void recoverFromCrash() {
-        if (!Files.exists(current) && Files.exists(getCopy())) {
-            moveDirectory(getCopy(), current);
-        }
+        if (Files.exists(getCompleteCopy())) { replaceCurrent(); }
         Directories.deleteRecursively(getCopy());
     }
 
     /** Requires a complete, durable copy, and both databases closed. */
-    void installCopy() {
-        int number = 1;
+    void installCopy() { moveDirectory(getCopy(), getCompleteCopy()); replaceCurrent(); }
+
+private void replaceCurrent() { int number = 1;
         while (Files.exists(getReplaced().resolve(Integer.toString(number)))) {
             number++;
         }
-        moveDirectory(current, getReplaced().resolve(Integer.toString(number)));
-        moveDirectory(getCopy(), current);
+        if (Files.exists(current)) { moveDirectory(current, getReplaced().resolve(Integer.toString(number))); }
+moveDirectory(getCompleteCopy(), current);
     }
 
     private static void moveDirectory(Path source, Path target) {

@@ -1,5 +1,9 @@
 package io.twinsite.storage.keyvalue;
 
+import java.util.function.Supplier;
+
+import java.util.List;
+
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
@@ -21,16 +25,19 @@ import org.rocksdb.SstFileReader;
 final class RocksScrubber {
     private static final long BYTES_PER_SECOND = 8 << 20;
     private static final long PASS_INTERVAL_NANOS = Duration.ofHours(6).toNanos();
-    private static final String FILE_NAME_PATTERN = "[0-9]+\\.(sst|blob|log)|MANIFEST-[0-9]+";
+    private static final String FILE_NAME_PATTERN = "[0-9]+\\.(blob|log)|MANIFEST-[0-9]+";
 
     private final Path directory;
-    private final Consumer<String> damageListener;
+    private final Supplier<List<File>> tableFileLister;
+private final Consumer<String> damageListener;
     private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
     private final Queue<File> remainingFiles = new ArrayDeque<>();
     private long passBytes;
     private long checkedPassBytes;
 
-    RocksScrubber(Path directory, Consumer<String> damageListener) {
+    /** {@code tableFileLister} omits the table files that are being written, which look damaged. */
+RocksScrubber(Path directory, Supplier<List<File>> tableFileLister, Consumer<String> damageListener) {
+this.tableFileLister = tableFileLister;
         this.directory = directory;
         this.damageListener = damageListener;
     }
@@ -49,7 +56,8 @@ final class RocksScrubber {
         if (remainingFiles.isEmpty()) {
             File[] files = directory.toFile().listFiles((_, name) -> name.matches(FILE_NAME_PATTERN));
             remainingFiles.addAll(Arrays.asList(Objects.requireNonNullElse(files, new File[0])));
-            passBytes = remainingFiles.stream().mapToLong(File::length).sum();
+            remainingFiles.addAll(tableFileLister.get());
+passBytes = remainingFiles.stream().mapToLong(File::length).sum();
             checkedPassBytes = 0;
         }
         File file = remainingFiles.poll();

@@ -129,7 +129,9 @@ public class RocksStore implements KeyValueStore {
         families.forEach(family -> runOperation(() -> database.setOptions(family, options)));
     }
 
-    void flushMemtables() {
+    List<File> listTableFiles() { return database.getLiveFilesMetaData().stream().map(file -> new File(file.path(), file.fileName())).toList(); }
+
+void flushMemtables() {
         try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             runOperation(() -> database.flush(options, families));
         }

@@ -60,8 +60,8 @@ public final class SalvagingStore implements KeyValueStore {
     public SalvagingStore(Path directory, int partitionCount, Supplier<RocksConfiguration> configurationFactory) {
         directories = new RocksDirectories(directory);
         opener = new RocksOpener(directories, partitionCount, configurationFactory);
-        scrubber = new RocksScrubber(directory, this::requestSalvage);
         store = opener.openAfterStart();
+scrubber = new RocksScrubber(directory, () -> readStore(() -> store.listTableFiles()), this::requestSalvage);
         store.getLostSpaces().reportSpaces(damage);
     }
 
@@ -145,6 +145,7 @@ public final class SalvagingStore implements KeyValueStore {
     }
 
     private long continueScrub() {
+store.getLostSpaces().reportSpaces(damage);
         if (store.getLostSpaces().isEmpty()) {
             Directories.deleteRecursively(directories.getReplaced());
         }

@@ -140,7 +140,18 @@ class SalvagingStoreTest {
     }
 
     @Test
-    void scrubReplacesDamagedLogWithoutLoss() throws IOException {
+void scrubIgnoresTableFileThatIsStillBeingWritten() throws IOException {
+Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
+
+runScrubPass();
+var _ = store.runRound();
+
+assertThat(directories.getCopy()).doesNotExist();
+assertThat(directories.getReplaced()).doesNotExist();
+}
+
+@Test
+void scrubReplacesDamagedLogWithoutLoss() throws IOException {
         writeRecords(TABLE_ID, RECORDS_PER_PARTITION, 100);
         RocksFiles.overwriteBytes(
                 RocksFiles.listFiles(directories.current(), ".*\\.log").getLast(), 1000);
@@ -221,7 +232,7 @@ class SalvagingStoreTest {
     void completesReplacementThatCrashInterrupted() throws IOException {
         writeRecords(TABLE_ID, 4, 1000);
         store.close();
-        Files.move(directories.current(), directories.getCopy());
+        Files.move(directories.current(), directories.getCompleteCopy());
 
         openStore();
 
