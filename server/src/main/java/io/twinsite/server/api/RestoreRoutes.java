@@ -10,6 +10,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.server.NodeServices;
 import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.gateway.DocumentGateway;
@@ -32,13 +33,13 @@ final class RestoreRoutes {
     private final Site localSite;
     private final DocumentGateway documents;
     private final ConflictLog conflictLog;
-    private final ClusterVersion clusterVersion;
+    private final NodeServices services;
 
-    RestoreRoutes(Site localSite, DocumentGateway documents, ConflictLog conflictLog, ClusterVersion clusterVersion) {
-        this.localSite = localSite;
+    RestoreRoutes(NodeServices services, DocumentGateway documents, ConflictLog conflictLog) {
+        this.localSite = services.self().site();
         this.documents = documents;
         this.conflictLog = conflictLog;
-        this.clusterVersion = clusterVersion;
+        this.services = services;
     }
 
     List<Route> getRoutes() {
@@ -118,7 +119,7 @@ final class RestoreRoutes {
         if (content.flags() == currentContent.flags()) {
             return new Update.Edit(edits, content.body());
         }
-        if (!clusterVersion.isActive(ClusterVersion.V2)) {
+        if (!services.storage().getClusterVersion().isActive(ClusterVersion.V2)) {
             throw new ApiException(
                     ProblemCode.INVALID_STATE,
                     "a loser with attributes and other flags can be restored once every node is upgraded: flags=%d, current_flags=%d"
