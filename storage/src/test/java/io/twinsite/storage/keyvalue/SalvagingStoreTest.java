@@ -128,9 +128,7 @@ class SalvagingStoreTest {
         var _ = RocksFiles.flushFamily(directories.current(), "mutations");
         Path blobFile = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
         openStore();
-        runScrubPass();
-        assertThat(directories.getReplaced()).doesNotExist();
-        RocksFiles.overwriteBytes(blobFile, Files.size(blobFile) * 11 / 32 + 2000);
+        runScrubPass(); assertThat(blobFile).exists(); RocksFiles.overwriteBytes(blobFile, Files.size(blobFile) * 11 / 32 + 2000);
         restartStore();
 
         runUntilReplaced();
@@ -141,13 +139,13 @@ class SalvagingStoreTest {
 
     @Test
 void scrubIgnoresTableFileThatIsStillBeingWritten() throws IOException {
-Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
+Path file = Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
 
 runScrubPass();
 var _ = store.runRound();
 
 assertThat(directories.getCopy()).doesNotExist();
-assertThat(directories.getReplaced()).doesNotExist();
+assertThat(file).exists();
 }
 
 @Test
