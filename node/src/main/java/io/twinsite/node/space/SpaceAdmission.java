@@ -5,15 +5,19 @@ import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response.Failure;
 import io.twinsite.store.api.Update;
+import io.twinsite.store.shard.BacklogBudget;
 
 /** Decides what one shard's leaders admit, and what its followers store, while disks of the site are full. */
 public final class SpaceAdmission {
     private final SiteSpace site;
     private final MultiRaft raft;
+    private final BacklogBudget backlog;
+    private boolean isSharingReserve;
 
-    public SpaceAdmission(SiteSpace site, MultiRaft raft) {
+    public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog) {
         this.site = site;
         this.raft = raft;
+        this.backlog = backlog;
     }
 
     /** Returns whether the leader of {@code partition} may take {@code request}. */
@@ -32,9 +36,15 @@ public final class SpaceAdmission {
                         .formatted(partition, site.listFullNodes()));
     }
 
-    /** Returns whether the leader of {@code partition} may take the other site's mutations. */
+    /**
+     * Returns whether the leader of {@code partition} may take the other site's mutations. A full site whose own backlog
+     * became overdue gives them the upper half of the reserve: the other site may be full too, and frees as much as it
+     * delivers, so one of the two always has room. That outlasts this site's backlog, which may drain first.
+     */
     public boolean canReceiveStream(int partition) {
-        return !site.hasFullNode() || hasQuorumBelow(partition, SpaceLevel.FULL);
+        isSharingReserve = site.hasFullNode() && (isSharingReserve || backlog.isOverdue());
+        return !site.hasFullNode()
+                || hasQuorumBelow(partition, isSharingReserve ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
     }
 
     /** See {@link io.twinsite.raft.RaftHost#canStoreEntries}. */

@@ -119,7 +119,7 @@ if (runningFlush != null && runningFlush.commit != null && runningFlush.commit.i
 
     @Override
     public boolean isUnderPressure() {
-        return unflushedBytes.getByteCount() / PRESSURE_FLUSH_MULTIPLE > options.flushBytes();
+        return unflushedBytes.getPressureByteCount() / PRESSURE_FLUSH_MULTIPLE > options.flushBytes();
     }
 
     @Override
