@@ -55,13 +55,13 @@ final class FollowerProgress {
     /** Whether the snapshot replaces damaged state, so that an acknowledgement does not make it unnecessary. */
     private boolean isRepairing;
 
-/** A damaged replica repeats its request for as long as it needs a snapshot. */
-private long repairRequestExpiryMillis;
+    /** A damaged replica repeats its request for as long as it needs a snapshot. */
+    private long repairRequestExpiryMillis;
 
-private long minRepairIndex;
+    private long minRepairIndex;
 
-/** Whether a snapshot would replace state, and must therefore wait for the {@link #verification}. */
-private boolean needsVerification;
+    /** Whether a snapshot would replace state, and must therefore wait for the {@link #verification}. */
+    private boolean needsVerification;
 
     FollowerProgress(Replica replica, Peer peer, FollowerSet followers) {
         this.replica = replica;
@@ -176,7 +176,7 @@ private boolean needsVerification;
             case Message.SnapshotRequest(long minIndex) -> {
                 if (!isRepairing) {
                     minRepairIndex = minIndex;
-repairRequestExpiryMillis = shard.getNowMillis() + shard.settings.getSettleTimeMillis();
+                    repairRequestExpiryMillis = shard.getNowMillis() + shard.settings.getSettleTimeMillis();
                 }
             }
             case SnapshotProgress progress -> {
@@ -234,21 +234,25 @@ repairRequestExpiryMillis = shard.getNowMillis() + shard.settings.getSettleTimeM
         state = State.CLOSED;
     }
 
-    private boolean isRepairRequested() { return shard.getNowMillis() < repairRequestExpiryMillis; }
+    private boolean isRepairRequested() {
+        return shard.getNowMillis() < repairRequestExpiryMillis;
+    }
 
-// A damaged replica receives entries meanwhile, because commits may need it.
-private void continueVerification() {
-if (state == State.SNAPSHOTTING && needsVerification) {
-needsVerification = !verification.verifyNextChunks();
-} else if (state != State.REPLICATING || !isRepairRequested()) {
-verification.releaseExport();
-} else if (replica.stateMachine.getAppliedIndex() >= minRepairIndex && verification.verifyNextChunks()) {
-repairRequestExpiryMillis = 0;
-startSnapshot(false);
-isRepairing = true;
-} }
+    // A damaged replica receives entries meanwhile, because commits may need it.
+    private void continueVerification() {
+        if (state == State.SNAPSHOTTING && needsVerification) {
+            needsVerification = !verification.verifyNextChunks();
+        } else if (state != State.REPLICATING || !isRepairRequested()) {
+            verification.releaseExport();
+        } else if (replica.stateMachine.getAppliedIndex() >= minRepairIndex && verification.verifyNextChunks()) {
+            repairRequestExpiryMillis = 0;
+            startSnapshot(false);
+            isRepairing = true;
+        }
+    }
 
-private void releaseResources() { verification.releaseExport();
+    private void releaseResources() {
+        verification.releaseExport();
         isRepairing = false;
         window.releaseThrough(Long.MAX_VALUE);
         if (snapshot != null) {
@@ -288,7 +292,9 @@ private void releaseResources() { verification.releaseExport();
         long possibleMatch = log.findPossibleMatch(rejected.hint());
         matchIndex = Math.clamp(possibleMatch, 0, matchIndex);
         startProbing(possibleMatch + 1);
-        if (possibleMatch < log.getBaseIndex()) { startSnapshot(rejected.hint().index() > 0); }
+        if (possibleMatch < log.getBaseIndex()) {
+            startSnapshot(rejected.hint().index() > 0);
+        }
     }
 
     private void startProbing(long index) {
@@ -300,7 +306,9 @@ private void releaseResources() { verification.releaseExport();
         recordProgress();
     }
 
-    private void startSnapshot(boolean isVerificationNeeded) { startProbing(nextIndex); needsVerification = isVerificationNeeded;
+    private void startSnapshot(boolean isVerificationNeeded) {
+        startProbing(nextIndex);
+        needsVerification = isVerificationNeeded;
         state = State.SNAPSHOTTING;
     }
 
@@ -310,7 +318,8 @@ private void releaseResources() { verification.releaseExport();
         }
         while (state == State.REPLICATING && nextIndex <= log.getLastIndex()) {
             if (nextIndex <= log.getUnreadableIndex()) {
-                startSnapshot(nextIndex > 1); return;
+                startSnapshot(nextIndex > 1);
+                return;
             }
             List<LogEntry> entries = window.acquireEntries(nextIndex);
             if (entries.isEmpty()) {

@@ -140,7 +140,9 @@ final class Replica {
     }
 
     /** Returns the next chunk of {@code export}, which is empty if the export met damage. */
-    byte @Nullable [] readChunk(SnapshotExport export, int targetBytes) { try { return export.readChunk(targetBytes);
+    byte @Nullable [] readChunk(SnapshotExport export, int targetBytes) {
+        try {
+            return export.readChunk(targetBytes);
         } catch (RuntimeException failure) {
             confineFailure(failure);
             return NO_PAYLOAD;

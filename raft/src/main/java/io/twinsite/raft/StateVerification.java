@@ -10,7 +10,7 @@ final class StateVerification {
     /** Lets a small state end in the tick in which it starts. */
     private static final int CHUNKS_PER_TICK = 2;
 
-private static final int CHUNK_BYTES = 128 << 10;
+    private static final int CHUNK_BYTES = 128 << 10;
 
     private final Replica replica;
     private final RaftContext shard;

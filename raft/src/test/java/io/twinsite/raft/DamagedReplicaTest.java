@@ -70,23 +70,23 @@ class DamagedReplicaTest {
     }
 
     @Test
-void forcedRecoveryEndsBlockOfDamagedGroup() {
-cluster.commitValues(0, 5);
-cluster.waitUntilConverged();
-cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
-cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
-cluster.loop.advanceTime(5_000);
+    void forcedRecoveryEndsBlockOfDamagedGroup() {
+        cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
+        cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
+        cluster.loop.advanceTime(5_000);
 
-cluster.getNode(1).scheduleTurn(0, () -> cluster.getNode(1).raft.forceRecovery(0, List.of(1, 2, 3)));
-cluster.waitUntilConverged();
+        cluster.getNode(1).scheduleTurn(0, () -> cluster.getNode(1).raft.forceRecovery(0, List.of(1, 2, 3)));
+        cluster.waitUntilConverged();
 
-long value = cluster.commitValues(0, 1);
-cluster.waitUntilConverged();
-assertThat(cluster.getValues(2, 0)).contains(value);
-}
+        long value = cluster.commitValues(0, 1);
+        cluster.waitUntilConverged();
+        assertThat(cluster.getValues(2, 0)).contains(value);
+    }
 
-@Test
-void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
+    @Test
+    void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
         long value = cluster.commitValues(0, 5);
         cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
 
@@ -139,25 +139,26 @@ void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
     }
 
     @Test
-void staleReplicaKeepsItsStateIfLeaderCannotReadItsOwn() {
-long value = cluster.commitValues(0, 5);
-cluster.waitUntilConverged();
-cluster.network.isolateNode(3);
-cluster.commitValues(0, 5);
-cluster.loop.advanceTime(1_000);
-for (int nodeId : List.of(1, 2)) {
-cluster.getNode(nodeId).scheduleTurn(0, () -> cluster.getNode(nodeId).compactLogs(true));
-getStateMachine(nodeId, 0).addLatentDamage();
-}
+    void staleReplicaKeepsItsStateIfLeaderCannotReadItsOwn() {
+        long value = cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.network.isolateNode(3);
+        cluster.commitValues(0, 5);
+        cluster.loop.advanceTime(1_000);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.getNode(nodeId)
+                    .scheduleTurn(0, () -> cluster.getNode(nodeId).compactLogs(true));
+            getStateMachine(nodeId, 0).addLatentDamage();
+        }
 
-cluster.network.healLinks();
-cluster.loop.advanceTime(30_000);
+        cluster.network.healLinks();
+        cluster.loop.advanceTime(30_000);
 
-assertThat(cluster.getValues(3, 0)).contains(value);
-}
+        assertThat(cluster.getValues(3, 0)).contains(value);
+    }
 
-@Test
-void reportsFollowerWithHungSyncAsBehind() {
+    @Test
+    void reportsFollowerWithHungSyncAsBehind() {
         cluster.getNode(2).maxSyncMillis = 60_000;
         cluster.getNode(2).minSyncMillis = 60_000;
 

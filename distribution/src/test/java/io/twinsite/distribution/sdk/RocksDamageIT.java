@@ -1,32 +1,24 @@
 package io.twinsite.distribution.sdk;
 
-import io.twinsite.protocol.http.SiteStatus;
-
-import io.twinsite.model.Key;
-
-import java.util.stream.IntStream;
-
-import java.util.Collections;
-
-import java.nio.file.Files;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.model.Key;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.SiteStatus;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -37,13 +29,13 @@ class RocksDamageIT {
 
     private static final List<String> NODES = List.of("east-1", "east-2", "east-3");
     private static final int PARTITION_COUNT = 16;
-private static final int DOCUMENT_COUNT = 900;
+    private static final int DOCUMENT_COUNT = 900;
     private static final int RANDOM_BYTES_PER_BODY = 96 << 10;
 
     @Test
     void keepsUnshippedWritesWithFlippedBitsOnEveryNode() throws IOException {
         CLUSTER.getLink().cutLink();
-writeDocuments("key-");
+        writeDocuments("key-");
 
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < NODES.size(); index++) {
@@ -68,44 +60,59 @@ writeDocuments("key-");
     }
 
     @Test
-void blocksOnlyPartitionThatIsDamagedOnEveryNodeUntilForcedRecovery() throws IOException {
-String shippedKey = findFirstKey("shipped-", 0);
-CLUSTER.putDocument("east", shippedKey, "shipped");
-CLUSTER.waitForDocument("west", shippedKey, "shipped");
-CLUSTER.getLink().cutLink();
-writeDocuments("unshipped-");
+    void blocksOnlyPartitionThatIsDamagedOnEveryNodeUntilForcedRecovery() throws IOException {
+        String shippedKey = findFirstKey("shipped-", 0);
+        CLUSTER.putDocument("east", shippedKey, "shipped");
+        CLUSTER.waitForDocument("west", shippedKey, "shipped");
+        CLUSTER.getLink().cutLink();
+        writeDocuments("unshipped-");
 
-NODES.forEach(node -> CLUSTER.getNode(node).kill());
-for (String node : NODES) { flipBitInBacklog(node, findFirstKey("unshipped-", 0)); }
-CLUSTER.startNodes(NODES.toArray(String[]::new));
-CLUSTER.getLink().healLink();
+        NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        for (String node : NODES) {
+            flipBitInBacklog(node, findFirstKey("unshipped-", 0));
+        }
+        CLUSTER.startNodes(NODES.toArray(String[]::new));
+        CLUSTER.getLink().healLink();
 
-Conditions.waitUntilAsserted(() -> {
-assertThat(getEastStatus().nodes()).allMatch(node -> node.integrity() != null && node.integrity().damagedReplicaCount() == 1);
-assertThat(getEastStatus().servingPartitionCount()).isEqualTo(PARTITION_COUNT - 1);
-});
-Conditions.waitUntilAsserted(() -> CLUSTER.runTwinsite("cluster", "recover", "--site=east", "--yes").assertSuccess());
-CLUSTER.waitUntilHealthy();
-CLUSTER.assertDocument("east", shippedKey, "shipped");
-CLUSTER.assertSitesIdentical();
-}
+        Conditions.waitUntilAsserted(() -> {
+            assertThat(getEastStatus().nodes())
+                    .allMatch(
+                            node -> node.integrity() != null && node.integrity().damagedReplicaCount() == 1);
+            assertThat(getEastStatus().servingPartitionCount()).isEqualTo(PARTITION_COUNT - 1);
+        });
+        Conditions.waitUntilAsserted(() -> CLUSTER.runTwinsite("cluster", "recover", "--site=east", "--yes")
+                .assertSuccess());
+        CLUSTER.waitUntilHealthy();
+        CLUSTER.assertDocument("east", shippedKey, "shipped");
+        CLUSTER.assertSitesIdentical();
+    }
 
-/** Writes enough for RocksDB to move the first documents' backlog into blob files. */
-private static void writeDocuments(String prefix) {
-for (int number = 0; number < DOCUMENT_COUNT; number++) { CLUSTER.putDocument("east", prefix + number, createBody(number)); }
-Conditions.waitUntil("the backlog is in table files", () -> NODES.stream().allMatch(node -> listFiles(node, ".blob").size() > 1));
-}
+    /** Writes enough for RocksDB to move the first documents' backlog into blob files. */
+    private static void writeDocuments(String prefix) {
+        for (int number = 0; number < DOCUMENT_COUNT; number++) {
+            CLUSTER.putDocument("east", prefix + number, createBody(number));
+        }
+        Conditions.waitUntil(
+                "the backlog is in table files",
+                () -> NODES.stream().allMatch(node -> listFiles(node, ".blob").size() > 1));
+    }
 
-private static String findFirstKey(String prefix, int partition) {
-return IntStream.range(0, DOCUMENT_COUNT).mapToObj(number -> prefix + number)
-.filter(key -> Key.of(key).getPartition(PARTITION_COUNT) == partition).findFirst().orElseThrow();
-}
+    private static String findFirstKey(String prefix, int partition) {
+        return IntStream.range(0, DOCUMENT_COUNT)
+                .mapToObj(number -> prefix + number)
+                .filter(key -> Key.of(key).getPartition(PARTITION_COUNT) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
 
-private static SiteStatus getEastStatus() {
-return CLUSTER.getStatus().sites().stream().filter(site -> site.name().equals("east")).findFirst().orElseThrow();
-}
+    private static SiteStatus getEastStatus() {
+        return CLUSTER.getStatus().sites().stream()
+                .filter(site -> site.name().equals("east"))
+                .findFirst()
+                .orElseThrow();
+    }
 
-private static List<Long> listRepairCounts() {
+    private static List<Long> listRepairCounts() {
         return getEastStatus().nodes().stream()
                 .map(node -> node.integrity() == null ? 0 : node.integrity().repairedReplicaCount())
                 .toList();
@@ -117,29 +124,38 @@ private static List<Long> listRepairCounts() {
         return Base64.getEncoder().encodeToString(bytes);
     }
 
-private static void flipBitInBacklog(String node, String key) throws IOException {
-// A mutation holds its key after the key's length.
-String encodedKey = (char) key.length() + key;
-for (File file : listFiles(node, ".blob")) {
-int position = Files.readString(file.toPath(), ISO_8859_1).indexOf(encodedKey);
-if (position >= 0) { flipBit(file, position); return; }
-}
-throw new AssertionError("no blob file holds the key: node=%s, key=%s".formatted(node, key));
-}
+    private static void flipBitInBacklog(String node, String key) throws IOException {
+        // A mutation holds its key after the key's length.
+        String encodedKey = (char) key.length() + key;
+        for (File file : listFiles(node, ".blob")) {
+            int position = Files.readString(file.toPath(), ISO_8859_1).indexOf(encodedKey);
+            if (position >= 0) {
+                flipBit(file, position);
+                return;
+            }
+        }
+        throw new AssertionError("no blob file holds the key: node=%s, key=%s".formatted(node, key));
+    }
 
-private static void flipBitInLargestFile(String node, String suffix, double positionFraction) throws IOException {
-File file = Collections.max(listFiles(node, suffix), Comparator.comparingLong(File::length));
-flipBit(file, (long) (file.length() * positionFraction));
-}
+    private static void flipBitInLargestFile(String node, String suffix, double positionFraction) throws IOException {
+        File file = Collections.max(listFiles(node, suffix), Comparator.comparingLong(File::length));
+        flipBit(file, (long) (file.length() * positionFraction));
+    }
 
-private static void flipBit(File path, long position) throws IOException {
-try (var file = new RandomAccessFile(path, "rw")) { file.seek(position); int value = file.read(); file.seek(position); file.write(value ^ 1); }
-}
+    private static void flipBit(File path, long position) throws IOException {
+        try (var file = new RandomAccessFile(path, "rw")) {
+            file.seek(position);
+            int value = file.read();
+            file.seek(position);
+            file.write(value ^ 1);
+        }
+    }
 
-private static List<File> listFiles(String node, String suffix) {
-File directory = getDataDirectory(node).resolve("current/engine/rocksdb").toFile();
-return List.of(directory.listFiles((_, name) -> name.endsWith(suffix)));
-}
+    private static List<File> listFiles(String node, String suffix) {
+        File directory =
+                getDataDirectory(node).resolve("current/engine/rocksdb").toFile();
+        return List.of(directory.listFiles((_, name) -> name.endsWith(suffix)));
+    }
 
     private static Path getDataDirectory(String node) {
         return CLUSTER.getLocalCluster().getDataDirectory(NodeName.parse(node));

@@ -50,8 +50,9 @@ public final class RecoveryPlanner {
         return statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
                 || statuses.stream()
                         .filter(status -> status.role() != GroupStatus.Role.LEARNER)
-                        .allMatch(status ->
-                                status.blockedCause() == BlockedCause.LOG_INCOMPLETE || status.blockedCause() == BlockedCause.DATA_DAMAGED || reportsLostDisks(status))
+                        .allMatch(status -> status.blockedCause() == BlockedCause.LOG_INCOMPLETE
+                                || status.blockedCause() == BlockedCause.DATA_DAMAGED
+                                || reportsLostDisks(status))
                 || statuses.stream()
                         .anyMatch(status -> !replicas.getReportingNodes().containsAll(status.awaitedNodes()));
     }
@@ -64,7 +65,8 @@ public final class RecoveryPlanner {
     private static PlacementOrder createOrder(SiteReplicas replicas, int partition, IntFunction<String> rackOfNode) {
         List<Integer> nodes = List.copyOf(replicas.getReportingNodes());
         // A forced recovery discards a damaged state, so even a stale one keeps more.
-int source = replicas.findMostCompleteReplica(partition, status -> status.hasData() && status.damage() == null).or(() -> replicas.findMostCompleteReplica(partition))
+        int source = replicas.findMostCompleteReplica(partition, status -> status.hasData() && status.damage() == null)
+                .or(() -> replicas.findMostCompleteReplica(partition))
                 .map(SiteReplicas.Replica::node)
                 .orElse(nodes.get(partition % nodes.size()));
         Membership current = replicas.getMembership(partition);

@@ -1,7 +1,5 @@
 package io.twinsite.node.placement;
 
-import java.util.function.Predicate;
-
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.raft.GroupStatus;
@@ -18,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -105,9 +104,13 @@ public final class SiteReplicas {
                 .max(Comparator.comparingLong(replica -> replica.status().term()));
     }
 
-    Optional<Replica> findMostCompleteReplica(int partition) { return findMostCompleteReplica(partition, _ -> true); }
+    Optional<Replica> findMostCompleteReplica(int partition) {
+        return findMostCompleteReplica(partition, _ -> true);
+    }
 
-Optional<Replica> findMostCompleteReplica(int partition, Predicate<GroupStatus> filter) { return getReplicas(partition).stream().filter(replica -> filter.test(replica.status()))
+    Optional<Replica> findMostCompleteReplica(int partition, Predicate<GroupStatus> filter) {
+        return getReplicas(partition).stream()
+                .filter(replica -> filter.test(replica.status()))
                 .max(Comparator.comparing(
                         Replica::status,
                         Comparator.comparing(GroupStatus::hasData)

@@ -57,16 +57,18 @@ final class RecoveryPlannerTest {
     }
 
     @Test
-void recoversDamagedPartitionPreferablyFromIntactReplica() {
-GroupStatus damaged = createStatus(HISTORY_ID, 5, 12, BlockedCause.DATA_DAMAGED);
-GroupStatus stale = createStatus(HISTORY_ID, 5, 10, BlockedCause.LOG_INCOMPLETE);
+    void recoversDamagedPartitionPreferablyFromIntactReplica() {
+        GroupStatus damaged = createStatus(HISTORY_ID, 5, 12, BlockedCause.DATA_DAMAGED);
+        GroupStatus stale = createStatus(HISTORY_ID, 5, 10, BlockedCause.LOG_INCOMPLETE);
 
-assertThat(planRecovery(damaged, stale, damaged)).extracting(PlacementOrder::node).containsExactly(2);
-assertThat(planRecovery(damaged, damaged, damaged)).hasSize(1);
-}
+        assertThat(planRecovery(damaged, stale, damaged))
+                .extracting(PlacementOrder::node)
+                .containsExactly(2);
+        assertThat(planRecovery(damaged, damaged, damaged)).hasSize(1);
+    }
 
-@Test
-void awaitsElectionOfLongestLog() {
+    @Test
+    void awaitsElectionOfLongestLog() {
         GroupStatus longest = createStatus(HISTORY_ID, 5, 12, BlockedCause.ELECTION_IN_PROGRESS);
         GroupStatus shorter = createStatus(HISTORY_ID, 5, 10, BlockedCause.MAJORITY_LOST);
 
@@ -124,6 +126,7 @@ void awaitsElectionOfLongestLog() {
                 true,
                 cause,
                 List.of(),
-                List.of(), cause == BlockedCause.DATA_DAMAGED ? "injected" : null);
+                List.of(),
+                cause == BlockedCause.DATA_DAMAGED ? "injected" : null);
     }
 }

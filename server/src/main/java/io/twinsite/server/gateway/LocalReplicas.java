@@ -1,7 +1,5 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.storage.DamagedPartitionException;
-
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.node.Shard;
@@ -10,6 +8,7 @@ import io.twinsite.server.NodeServices;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.PartitionQueries;
 import java.time.Duration;
@@ -133,9 +132,9 @@ public final class LocalReplicas {
             try {
                 return runTaskOnce(shardIndex, task);
             } catch (DamagedPartitionException _) {
-// The replica has given up its leadership.
-throw new NotLeaderException();
-} catch (DamagedDocumentException exception) {
+                // The replica has given up its leadership.
+                throw new NotLeaderException();
+            } catch (DamagedDocumentException exception) {
                 if (attempt == MAX_REPAIR_ATTEMPTS) {
                     throw new ApiException(
                             ProblemCode.DATA_LOST,

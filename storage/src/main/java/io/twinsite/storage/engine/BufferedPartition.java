@@ -33,7 +33,7 @@ final class BufferedPartition implements PartitionStorage {
     private boolean isDirty;
     private boolean isImporting;
     private boolean isPurgePending;
-private int undurablePurgeCount;
+    private int undurablePurgeCount;
     private long appliedIndex;
     private long frozenIndex;
     private long durableIndex;
@@ -155,11 +155,13 @@ private int undurablePurgeCount;
     }
 
     /** Ignores damage to records that are being deleted. The store repeats a report that is still true afterwards. */
-void onStoreDamaged(String cause) {
-if (!isPurgePending && undurablePurgeCount == 0) { markDamaged(cause); }
-}
+    void onStoreDamaged(String cause) {
+        if (!isPurgePending && undurablePurgeCount == 0) {
+            markDamaged(cause);
+        }
+    }
 
-void markDirty() {
+    void markDirty() {
         isDirty = true;
         shard.markDirty();
     }
@@ -202,8 +204,8 @@ void markDirty() {
         }
         if (isPurgePending) {
             isPurgePending = false;
-undurablePurgeCount++;
-flush.add(new FrozenChanges(this::deleteInternalSpaces, () -> undurablePurgeCount--));
+            undurablePurgeCount++;
+            flush.add(new FrozenChanges(this::deleteInternalSpaces, () -> undurablePurgeCount--));
         }
         components.forEach(component -> component.freezeChanges(flush));
         var writer = new ByteWriter();

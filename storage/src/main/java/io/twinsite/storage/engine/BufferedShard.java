@@ -86,8 +86,12 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public void tick(long monotonicNanos, IntConsumer flushListener) {
-store.getDamage().drainDamage(this::hasPartition, (cause, partition) -> partitions.get(partition / options.shardCount()).onStoreDamaged(cause));
-if (runningFlush != null && runningFlush.commit != null && runningFlush.commit.isDone()) {
+        store.getDamage()
+                .drainDamage(
+                        this::hasPartition,
+                        (cause, partition) ->
+                                partitions.get(partition / options.shardCount()).onStoreDamaged(cause));
+        if (runningFlush != null && runningFlush.commit != null && runningFlush.commit.isDone()) {
             throwIfFailed(runningFlush.commit);
             completeFlush(runningFlush, flushListener);
         }

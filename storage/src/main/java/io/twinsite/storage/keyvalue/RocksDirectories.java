@@ -13,27 +13,37 @@ record RocksDirectories(Path current) {
         return current.resolveSibling(current.getFileName() + ".copy");
     }
 
-    Path getCompleteCopy() { return current.resolveSibling(current.getFileName() + ".complete"); }
+    Path getCompleteCopy() {
+        return current.resolveSibling(current.getFileName() + ".complete");
+    }
 
-Path getReplaced() {
+    Path getReplaced() {
         return current.resolveSibling(current.getFileName() + ".damaged");
     }
 
     /** Completes a replacement that a crash interrupted between its renames, or deletes an incomplete copy. */
     void recoverFromCrash() {
-        if (Files.exists(getCompleteCopy())) { replaceCurrent(); }
+        if (Files.exists(getCompleteCopy())) {
+            replaceCurrent();
+        }
         Directories.deleteRecursively(getCopy());
     }
 
     /** Requires a complete, durable copy, and both databases closed. */
-    void installCopy() { moveDirectory(getCopy(), getCompleteCopy()); replaceCurrent(); }
+    void installCopy() {
+        moveDirectory(getCopy(), getCompleteCopy());
+        replaceCurrent();
+    }
 
-private void replaceCurrent() { int number = 1;
+    private void replaceCurrent() {
+        int number = 1;
         while (Files.exists(getReplaced().resolve(Integer.toString(number)))) {
             number++;
         }
-        if (Files.exists(current)) { moveDirectory(current, getReplaced().resolve(Integer.toString(number))); }
-moveDirectory(getCompleteCopy(), current);
+        if (Files.exists(current)) {
+            moveDirectory(current, getReplaced().resolve(Integer.toString(number)));
+        }
+        moveDirectory(getCompleteCopy(), current);
     }
 
     private static void moveDirectory(Path source, Path target) {

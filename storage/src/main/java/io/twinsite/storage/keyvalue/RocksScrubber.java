@@ -1,9 +1,5 @@
 package io.twinsite.storage.keyvalue;
 
-import java.util.function.Supplier;
-
-import java.util.List;
-
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
@@ -13,10 +9,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -29,15 +27,15 @@ final class RocksScrubber {
 
     private final Path directory;
     private final Supplier<List<File>> tableFileLister;
-private final Consumer<String> damageListener;
+    private final Consumer<String> damageListener;
     private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
     private final Queue<File> remainingFiles = new ArrayDeque<>();
     private long passBytes;
     private long checkedPassBytes;
 
     /** {@code tableFileLister} omits the table files that are being written, which look damaged. */
-RocksScrubber(Path directory, Supplier<List<File>> tableFileLister, Consumer<String> damageListener) {
-this.tableFileLister = tableFileLister;
+    RocksScrubber(Path directory, Supplier<List<File>> tableFileLister, Consumer<String> damageListener) {
+        this.tableFileLister = tableFileLister;
         this.directory = directory;
         this.damageListener = damageListener;
     }
@@ -57,7 +55,7 @@ this.tableFileLister = tableFileLister;
             File[] files = directory.toFile().listFiles((_, name) -> name.matches(FILE_NAME_PATTERN));
             remainingFiles.addAll(Arrays.asList(Objects.requireNonNullElse(files, new File[0])));
             remainingFiles.addAll(tableFileLister.get());
-passBytes = remainingFiles.stream().mapToLong(File::length).sum();
+            passBytes = remainingFiles.stream().mapToLong(File::length).sum();
             checkedPassBytes = 0;
         }
         File file = remainingFiles.poll();

@@ -129,9 +129,13 @@ public class RocksStore implements KeyValueStore {
         families.forEach(family -> runOperation(() -> database.setOptions(family, options)));
     }
 
-    List<File> listTableFiles() { return database.getLiveFilesMetaData().stream().map(file -> new File(file.path(), file.fileName())).toList(); }
+    List<File> listTableFiles() {
+        return database.getLiveFilesMetaData().stream()
+                .map(file -> new File(file.path(), file.fileName()))
+                .toList();
+    }
 
-void flushMemtables() {
+    void flushMemtables() {
         try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             runOperation(() -> database.flush(options, families));
         }

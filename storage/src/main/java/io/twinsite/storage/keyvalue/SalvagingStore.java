@@ -61,7 +61,7 @@ public final class SalvagingStore implements KeyValueStore {
         directories = new RocksDirectories(directory);
         opener = new RocksOpener(directories, partitionCount, configurationFactory);
         store = opener.openAfterStart();
-scrubber = new RocksScrubber(directory, () -> readStore(() -> store.listTableFiles()), this::requestSalvage);
+        scrubber = new RocksScrubber(directory, () -> readStore(() -> store.listTableFiles()), this::requestSalvage);
         store.getLostSpaces().reportSpaces(damage);
     }
 
@@ -145,7 +145,7 @@ scrubber = new RocksScrubber(directory, () -> readStore(() -> store.listTableFil
     }
 
     private long continueScrub() {
-store.getLostSpaces().reportSpaces(damage);
+        store.getLostSpaces().reportSpaces(damage);
         if (store.getLostSpaces().isEmpty()) {
             Directories.deleteRecursively(directories.getReplaced());
         }

@@ -128,7 +128,9 @@ class SalvagingStoreTest {
         var _ = RocksFiles.flushFamily(directories.current(), "mutations");
         Path blobFile = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
         openStore();
-        runScrubPass(); assertThat(blobFile).exists(); RocksFiles.overwriteBytes(blobFile, Files.size(blobFile) * 11 / 32 + 2000);
+        runScrubPass();
+        assertThat(blobFile).exists();
+        RocksFiles.overwriteBytes(blobFile, Files.size(blobFile) * 11 / 32 + 2000);
         restartStore();
 
         runUntilReplaced();
@@ -138,18 +140,18 @@ class SalvagingStoreTest {
     }
 
     @Test
-void scrubIgnoresTableFileThatIsStillBeingWritten() throws IOException {
-Path file = Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
+    void scrubIgnoresTableFileThatIsStillBeingWritten() throws IOException {
+        Path file = Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
 
-runScrubPass();
-var _ = store.runRound();
+        runScrubPass();
+        var _ = store.runRound();
 
-assertThat(directories.getCopy()).doesNotExist();
-assertThat(file).exists();
-}
+        assertThat(directories.getCopy()).doesNotExist();
+        assertThat(file).exists();
+    }
 
-@Test
-void scrubReplacesDamagedLogWithoutLoss() throws IOException {
+    @Test
+    void scrubReplacesDamagedLogWithoutLoss() throws IOException {
         writeRecords(TABLE_ID, RECORDS_PER_PARTITION, 100);
         RocksFiles.overwriteBytes(
                 RocksFiles.listFiles(directories.current(), ".*\\.log").getLast(), 1000);
