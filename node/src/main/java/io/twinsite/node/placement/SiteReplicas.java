@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -104,7 +105,12 @@ public final class SiteReplicas {
     }
 
     Optional<Replica> findMostCompleteReplica(int partition) {
+        return findMostCompleteReplica(partition, _ -> true);
+    }
+
+    Optional<Replica> findMostCompleteReplica(int partition, Predicate<GroupStatus> filter) {
         return getReplicas(partition).stream()
+                .filter(replica -> filter.test(replica.status()))
                 .max(Comparator.comparing(
                         Replica::status,
                         Comparator.comparing(GroupStatus::hasData)
