@@ -8,6 +8,7 @@ import io.twinsite.server.NodeServices;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.PartitionQueries;
 import java.time.Duration;
@@ -130,6 +131,9 @@ public final class LocalReplicas {
         for (int attempt = 1; ; attempt++) {
             try {
                 return runTaskOnce(shardIndex, task);
+            } catch (DamagedPartitionException _) {
+                // The replica has given up its leadership.
+                throw new NotLeaderException();
             } catch (DamagedDocumentException exception) {
                 if (attempt == MAX_REPAIR_ATTEMPTS) {
                     throw new ApiException(
