@@ -14,4 +14,4 @@ compared the latest sizes, which are up to 3 s old, and a single full node ran o
 
 One run with real processes on 1,800 MiB tmpfs volumes: 1.3 GB written at west stopped east with 320 MiB usable on each node. East served reads,
 also after restarts and with no byte free, and `verify` found the sites identical after the volumes grew. That build also lowered a full node's
-garbage target from 1.5 to 1.02, which the product does not do yet.
+garbage target from 1.5 to 1.02, as the product now does (simulated-engine.md).

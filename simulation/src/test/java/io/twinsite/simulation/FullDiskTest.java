@@ -103,17 +103,22 @@ class FullDiskTest {
         waitUntil(() -> countLeaderships(fullNode) > 0);
     }
 
-    @Test
-    void resumesAfterDeletesFreeSpace() {
+    // Every third document is less garbage than a node with room tolerates, and empties no segment.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAfterDeletesFreeSpace(boolean areDeletesSparse) {
         limitRoom(eastNodes);
         int storedCount = putUntilRefused(EAST);
         assertThat(storedCount).isBetween(1, DOCUMENT_COUNT - 1);
-        scheduler.runFor(Duration.ofSeconds(5));
+        // Sorting a segment also drops its garbage, and has ended after 30 s.
+        scheduler.runFor(Duration.ofSeconds(areDeletesSparse ? 30 : 5));
         eastNodes.forEach(node -> node.getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() - 1));
         scheduler.runFor(Duration.ofSeconds(5));
         verifyOnlyPutsAreRefused();
 
-        deleteDocuments(storedCount * 2 / 3);
+        IntStream.range(0, storedCount)
+                .filter(index -> areDeletesSparse ? index % 3 == 0 : index < storedCount * 2 / 3)
+                .forEach(this::deleteDocument);
 
         waitUntil(() -> !(putDocument(EAST, 0) instanceof Response.Failure));
     }
@@ -163,10 +168,12 @@ class FullDiskTest {
     }
 
     private void deleteDocuments(int documentCount) {
-        for (int index = 0; index < documentCount; index++) {
-            assertThat(executeRequest(EAST, new Request.Write(createKey(index), new Update.Delete(), Condition.NONE)))
-                    .isNotInstanceOf(Response.Failure.class);
-        }
+        IntStream.range(0, documentCount).forEach(this::deleteDocument);
+    }
+
+    private void deleteDocument(int index) {
+        assertThat(executeRequest(EAST, new Request.Write(createKey(index), new Update.Delete(), Condition.NONE)))
+                .isNotInstanceOf(Response.Failure.class);
     }
 
     private Response putDocument(Site site, int index) {
