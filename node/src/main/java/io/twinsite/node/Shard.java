@@ -105,7 +105,7 @@ public final class Shard implements AutoCloseable {
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, transport);
-        spaceAdmission = new SpaceAdmission(siteSpace, raft);
+        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
         recordRepairer = new RecordRepairer(settings.self(), environment, raft);
     }
 
