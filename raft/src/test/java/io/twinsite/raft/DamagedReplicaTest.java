@@ -3,6 +3,8 @@ package io.twinsite.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.BlockedCause;
+import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DamagedReplicaTest {
@@ -68,6 +70,22 @@ class DamagedReplicaTest {
     }
 
     @Test
+    void forcedRecoveryEndsBlockOfDamagedGroup() {
+        cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
+        cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
+        cluster.loop.advanceTime(5_000);
+
+        cluster.getNode(1).scheduleTurn(0, () -> cluster.getNode(1).raft.forceRecovery(0, List.of(1, 2, 3)));
+        cluster.waitUntilConverged();
+
+        long value = cluster.commitValues(0, 1);
+        cluster.waitUntilConverged();
+        assertThat(cluster.getValues(2, 0)).contains(value);
+    }
+
+    @Test
     void rebuildsFromUncompactedLogIfEveryReplicaIsDamaged() {
         long value = cluster.commitValues(0, 5);
         cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
@@ -102,6 +120,44 @@ class DamagedReplicaTest {
     }
 
     @Test
+    void replicasThatLackOldEntrySupplyNewOnesToIntactReplica() {
+        cluster.commitValues(0, 5);
+        cluster.getNode(2).killProcess();
+        restartWithoutThirdEntryAndEngine(2);
+        cluster.waitUntilConverged();
+        cluster.getNode(1).killProcess();
+        cluster.waitUntil(() -> cluster.findLeaderId(0) > 1);
+        long value = cluster.commitValues(0, 5);
+        cluster.getNode(2).killProcess();
+        cluster.getNode(3).killProcess();
+
+        List.of(2, 3).forEach(this::restartWithoutThirdEntryAndEngine);
+        cluster.getNode(1).startProcess();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getValues(1, 0)).contains(value);
+    }
+
+    @Test
+    void staleReplicaKeepsItsStateIfLeaderCannotReadItsOwn() {
+        long value = cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.network.isolateNode(3);
+        cluster.commitValues(0, 5);
+        cluster.loop.advanceTime(1_000);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.getNode(nodeId)
+                    .scheduleTurn(0, () -> cluster.getNode(nodeId).compactLogs(true));
+            getStateMachine(nodeId, 0).addLatentDamage();
+        }
+
+        cluster.network.healLinks();
+        cluster.loop.advanceTime(30_000);
+
+        assertThat(cluster.getValues(3, 0)).contains(value);
+    }
+
+    @Test
     void reportsFollowerWithHungSyncAsBehind() {
         cluster.getNode(2).maxSyncMillis = 60_000;
         cluster.getNode(2).minSyncMillis = 60_000;
@@ -116,5 +172,12 @@ class DamagedReplicaTest {
 
     private SimulatedStateMachine getStateMachine(int nodeId, int groupId) {
         return cluster.getNode(nodeId).stateMachines.get(groupId);
+    }
+
+    private void restartWithoutThirdEntryAndEngine(int nodeId) {
+        var logStore = cluster.getNode(nodeId).copyDisk().logStore();
+        logStore.damageEntry(0, 3);
+        cluster.getNode(nodeId).replaceDisk(new SimulatedNode.Disk(logStore, new TreeMap<>()));
+        cluster.getNode(nodeId).startProcess();
     }
 }

@@ -1,6 +1,5 @@
 package io.twinsite.node.repair;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -100,9 +99,7 @@ public final class RecordRepairer {
 
     /** Starts the rounds that are due. */
     public void flush() {
-        if ((urgentRecords.isEmpty() && pausedSearches.isEmpty())
-                || !environment.clusterVersion().isActive(ClusterVersion.V2)) {
-            urgentRecords.clear();
+        if (urgentRecords.isEmpty() && pausedSearches.isEmpty()) {
             return;
         }
         while (!urgentRecords.isEmpty()) {

@@ -129,7 +129,7 @@ class SalvagingStoreTest {
         Path blobFile = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
         openStore();
         runScrubPass();
-        assertThat(directories.getReplaced()).doesNotExist();
+        assertThat(blobFile).exists();
         RocksFiles.overwriteBytes(blobFile, Files.size(blobFile) * 11 / 32 + 2000);
         restartStore();
 
@@ -137,6 +137,17 @@ class SalvagingStoreTest {
 
         assertThat(drainDamage()).containsExactly(5);
         assertThat(findUnreadablePartitions()).containsExactly(5);
+    }
+
+    @Test
+    void scrubIgnoresTableFileThatIsStillBeingWritten() throws IOException {
+        Path file = Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
+
+        runScrubPass();
+        var _ = store.runRound();
+
+        assertThat(directories.getCopy()).doesNotExist();
+        assertThat(file).exists();
     }
 
     @Test
@@ -221,7 +232,7 @@ class SalvagingStoreTest {
     void completesReplacementThatCrashInterrupted() throws IOException {
         writeRecords(TABLE_ID, 4, 1000);
         store.close();
-        Files.move(directories.current(), directories.getCopy());
+        Files.move(directories.current(), directories.getCompleteCopy());
 
         openStore();
 
