@@ -28,6 +28,7 @@ import io.twinsite.store.Partition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.shard.ShardContext;
 import io.twinsite.store.shard.StoreCounter;
@@ -137,11 +138,13 @@ public final class Shard implements AutoCloseable {
      * See {@link DocumentTable#prefetchDocument}. Loads nothing for a request that would be refused, so that its refusal
      * is cheap and immediate.
      */
-    public boolean prefetchDocument(Key key, Runnable onLoaded) {
+    public boolean prefetchDocument(Request request, Runnable onLoaded) {
+        Key key = request.key();
+        boolean includesContent = !(request instanceof Request.Write write) || write.update() instanceof Update.Edit;
         Partition partition = partitions[key.getPartition(partitions.length)];
         return partition != null
                 && partition.isAcceptingRequests()
-                && getDocuments(key).prefetchDocument(key, onLoaded);
+                && getDocuments(key).prefetchDocument(key, includesContent, onLoaded);
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */

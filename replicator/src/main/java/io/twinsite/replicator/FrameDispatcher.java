@@ -12,19 +12,31 @@ import io.twinsite.replicator.wire.PayloadDecoder;
 import io.twinsite.replicator.wire.SectionCompressor;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decodes arriving frames, and delivers their messages in order as the receiver admits them. A queued frame is not yet
  * confirmed, so the senders' flow control bounds the queue.
+ *
+ * <p>A frame waits until its documents are in memory, so that the shard does not wait for the disk. The next turn or tick
+ * finds it ready.
  */
 final class FrameDispatcher {
-    private record Frame(Link link, FrameHeader header, List<Message> messages, int sizeBytes) {}
+    /** No further frame starts its loads beyond this many, because a backlog's reads would delay those of clients. */
+    private static final int MAX_PENDING_LOADS = 128;
+
+    private record Frame(
+            Link link, FrameHeader header, List<Message> messages, int sizeBytes, AtomicInteger loadCount) {}
 
     private final Site remoteSite;
     private final int partitionCount;
     private final SectionCompressor compressor;
     private final Sender sender;
     private final Receiver receiver;
+    /** The frames whose loads have not started. They follow {@link #queuedFrames}. */
+    private final ArrayDeque<Frame> unloadedFrames = new ArrayDeque<>();
+
+    private final AtomicInteger pendingLoadCount = new AtomicInteger();
     private final ArrayDeque<Frame> queuedFrames = new ArrayDeque<>();
     /** The number of the first queued frame's messages that have been delivered. */
     private int deliveredCount;
@@ -55,11 +67,12 @@ final class FrameDispatcher {
         }
         // A queue in this direction must not close the window of the other.
         link.recordConfirmation(header.confirmedFrameNumber());
-        receiver.prefetchMetadata(messages);
-        queuedFrames.add(new Frame(link, header, messages, length));
+        unloadedFrames.add(new Frame(link, header, messages, length, new AtomicInteger()));
+        startLoads();
     }
 
     void dispatchMessages(long nowNanos) {
+        startLoads();
         while (hasDeliverableMessage()) {
             if (dispatchNextMessage(queuedFrames.getFirst(), nowNanos)) {
                 queuedFrames.removeFirst();
@@ -70,12 +83,29 @@ final class FrameDispatcher {
 
     boolean hasDeliverableMessage() {
         Frame frame = queuedFrames.peekFirst();
+        if (frame != null && frame.loadCount().get() > 0) {
+            return false;
+        }
         // A store that throws during the last message leaves its frame in the queue.
         if (frame == null || deliveredCount == frame.messages().size()) {
             return frame != null;
         }
         return !(frame.messages().get(deliveredCount) instanceof Message.ToTarget message)
                 || receiver.canHandleMessage(message);
+    }
+
+    private void startLoads() {
+        while (!unloadedFrames.isEmpty() && pendingLoadCount.get() < MAX_PENDING_LOADS) {
+            Frame frame = unloadedFrames.removeFirst();
+            queuedFrames.add(frame);
+            int loadCount = receiver.prefetchMetadata(frame.messages(), () -> addLoads(frame, -1));
+            addLoads(frame, loadCount);
+        }
+    }
+
+    private void addLoads(Frame frame, int count) {
+        frame.loadCount().addAndGet(count);
+        pendingLoadCount.addAndGet(count);
     }
 
     /** Delivers the next message of {@code frame}, and returns whether the frame is finished. */

@@ -46,10 +46,11 @@ public interface DocumentTable {
     /**
      * Starts loading {@code key} into memory if reading it would wait for the disk. Reads are correct without it.
      *
+     * @param includesContent false if only {@link #getMetadata} follows
      * @param onLoaded runs once, on a background thread, if and only if the result is true
      * @return false if the caller should read at once
      */
-    boolean prefetchDocument(Key key, Runnable onLoaded);
+    boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded);
 
     /** Removes and returns a position at which a read, the scrub or compaction found a damaged record. */
     default OptionalLong pollDamagedPosition() {

@@ -60,8 +60,8 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public void prefetchMetadata(Key key) {
-        stream.prefetchMetadata(key);
+    public boolean prefetchMetadata(Key key, Runnable onLoaded) {
+        return stream.prefetchMetadata(key, onLoaded);
     }
 
     @Override

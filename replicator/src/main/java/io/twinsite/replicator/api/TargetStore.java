@@ -39,8 +39,14 @@ public interface TargetStore {
     /** Returns whether a catch-up should slow down, because more of it would make the store refuse local writes. */
     boolean isNearOverload();
 
-    /** Hints that {@link #readMetadata} follows, so that the disk reads for one frame can overlap. */
-    default void prefetchMetadata(Key key) {}
+    /**
+     * Starts loading what {@link #readMetadata} needs, unless it is in memory.
+     *
+     * @param onLoaded runs once, on any thread, if and only if the result is true
+     */
+    default boolean prefetchMetadata(Key key, Runnable onLoaded) {
+        return false;
+    }
 
     MetadataResult readMetadata(Key key);
 

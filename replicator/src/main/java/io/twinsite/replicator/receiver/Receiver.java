@@ -2,6 +2,7 @@ package io.twinsite.replicator.receiver;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.TargetStore;
@@ -57,13 +58,18 @@ public final class Receiver {
         return session == null || pacer.canDeliver(session.target, message);
     }
 
-    public void prefetchMetadata(List<Message> messages) {
+    /** Starts loading the documents of {@code messages}, and returns the number of calls that {@code onLoaded} will get. */
+    public int prefetchMetadata(List<Message> messages, Runnable onLoaded) {
+        int loadCount = 0;
         for (Message message : messages) {
             if (message instanceof Message.Batch batch && targets[batch.partition()] != null) {
                 TargetStore target = targets[batch.partition()];
-                batch.mutations().forEach(mutation -> target.prefetchMetadata(mutation.key()));
+                for (Mutation mutation : batch.mutations()) {
+                    loadCount += target.prefetchMetadata(mutation.key(), onLoaded) ? 1 : 0;
+                }
             }
         }
+        return loadCount;
     }
 
     public void handleMessage(Link link, Message.ToTarget message, long nowNanos) {

@@ -1,6 +1,7 @@
 package io.twinsite.server.shard;
 
 import io.twinsite.model.Key;
+import io.twinsite.store.api.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,29 +22,30 @@ final class PrefetchQueue {
 
     private record WaitingRequest(Runnable action, int sizeBytes) {}
 
-    private final BiPredicate<Key, Runnable> prefetcher;
+    private final BiPredicate<Request, Runnable> prefetcher;
     private final Executor shardExecutor;
     private final Map<Key, List<WaitingRequest>> waitingByKey = new HashMap<>();
     private int waitingCount;
     private int waitingBytes;
 
-    /** {@code prefetcher} behaves as {@link io.twinsite.storage.DocumentTable#prefetchDocument}. */
-    PrefetchQueue(BiPredicate<Key, Runnable> prefetcher, Executor shardExecutor) {
+    /** {@code prefetcher} behaves as {@link io.twinsite.node.Shard#prefetchDocument}. */
+    PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor) {
         this.prefetcher = prefetcher;
         this.shardExecutor = shardExecutor;
     }
 
-    void runWhenLoaded(Key key, int sizeBytes, Runnable request) {
+    void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
+        Key key = request.key();
         if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key);
-            request.run();
+            action.run();
         } else if (waitingByKey.containsKey(key)
-                || prefetcher.test(key, () -> shardExecutor.execute(() -> runWaitingRequests(key)))) {
-            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new WaitingRequest(request, sizeBytes));
+                || prefetcher.test(request, () -> shardExecutor.execute(() -> runWaitingRequests(key)))) {
+            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new WaitingRequest(action, sizeBytes));
             waitingBytes += sizeBytes;
             waitingCount++;
         } else {
-            request.run();
+            action.run();
         }
     }
 

@@ -97,9 +97,7 @@ public final class ShardRunner implements PeerListener {
                 timedCallback.recordArrival(latencies);
             }
             deliverInput(() -> prefetchQueue.runWhenLoaded(
-                    request.key(),
-                    LargeWriteQueue.estimateHeapBytes(request),
-                    () -> submitLoadedRequest(request, callback)));
+                    request, LargeWriteQueue.estimateHeapBytes(request), () -> submitLoadedRequest(request, callback)));
         } else {
             eventLoop.execute(() -> submitRequest(request, callback));
         }

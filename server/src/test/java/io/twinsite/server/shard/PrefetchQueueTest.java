@@ -3,6 +3,7 @@ package io.twinsite.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.store.api.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,7 +51,8 @@ class PrefetchQueueTest {
             executedRequests.clear();
 
             IntStream.range(0, 100)
-                    .forEach(id -> queue.runWhenLoaded(Key.of("key-" + id), sizeBytes, () -> executedRequests.add(id)));
+                    .forEach(id -> queue.runWhenLoaded(
+                            new Request.Get(Key.of("key-" + id), true), sizeBytes, () -> executedRequests.add(id)));
 
             assertThat(executedRequests).hasSize(100 - expectedWaitingCount);
             loadCallbacks.forEach(Runnable::run);
@@ -59,6 +61,6 @@ class PrefetchQueueTest {
     }
 
     private void submitRequest(Key key, int requestId) {
-        queue.runWhenLoaded(key, 1, () -> executedRequests.add(requestId));
+        queue.runWhenLoaded(new Request.Get(key, true), 1, () -> executedRequests.add(requestId));
     }
 }

@@ -90,7 +90,7 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     }
 
     @Override
-    public boolean prefetchDocument(Key key, Runnable onLoaded) {
+    public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
         return false;
     }
 

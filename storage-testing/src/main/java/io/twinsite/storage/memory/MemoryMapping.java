@@ -29,12 +29,10 @@ final class MemoryMapping implements SegmentMapping {
 
     @Override
     public boolean isResident(long fromOffset, long toOffset) {
-        return !disk.isEvictingPages() || residentBytes.nextClearBit((int) fromOffset) >= toOffset;
-    }
-
-    @Override
-    public void refreshResidency() {
-        residentBytes.clear();
+        boolean isResident = !disk.isEvictingPages() || residentBytes.nextClearBit((int) fromOffset) >= toOffset;
+        // A loaded range survives one query.
+        residentBytes.clear((int) fromOffset, (int) Math.max(fromOffset, toOffset));
+        return isResident;
     }
 
     @Override

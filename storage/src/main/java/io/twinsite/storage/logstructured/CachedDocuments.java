@@ -114,8 +114,8 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
-    public boolean prefetchDocument(Key key, Runnable onLoaded) {
-        return findSlot(key) == MISS && backing.prefetchDocument(key, onLoaded);
+    public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
+        return findSlot(key) == MISS && backing.prefetchDocument(key, includesContent, onLoaded);
     }
 
     @Override

@@ -41,7 +41,7 @@ final class DocumentScanner {
                     }
                     return page.buildPage(entry.position());
                 }
-                if (!prefetcher.areResident(entry.metadataLocation(), getContentLocation(entry, includesContent))
+                if (prefetcher.loadRecords(entry.metadataLocation(), getContentLocation(entry, includesContent))
                         && ++coldReadCount == MAX_COLD_READS_PER_PAGE) {
                     page.markFull();
                 }

@@ -11,13 +11,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The engine's background loop: scrubs, compacts, sorts and retires segments, deletes spare files, and refreshes page residency. */
+/** The engine's background loop: scrubs, compacts, sorts and retires segments, and deletes spare files. */
 final class GarbageCollector {
     /** From this share on, the collector does not take the time to delete files in steps. */
     private static final double MIN_URGENT_WORK_FRACTION = 0.5;
 
     private static final int FLUSH_INTERVALS_PER_SPARE_AGE = 3;
-    private static final int RESIDENCY_REFRESHES_PER_ROUND = 8;
+
     private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
     private static final long NO_SPACE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -29,7 +29,7 @@ final class GarbageCollector {
     private final long segmentBytes;
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
-    private int residencyCursor;
+
     private volatile Measurement measurement = new Measurement(FreeSpace.UNLIMITED, 0);
     private volatile @Nullable Throwable failure;
 
@@ -84,7 +84,7 @@ final class GarbageCollector {
         long startNanos = segments.getClock().getNanos();
         List<Segment> sealed =
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
-        refreshResidency(sealed);
+
         scrubber.scrubIfDue(sealed, startNanos);
         sealed.stream().filter(segment -> segment.getLiveBytes() == 0).forEach(this::reclaimSegment);
         FreeSpace space = estimateFreeSpace();
@@ -118,18 +118,6 @@ final class GarbageCollector {
             sorter.removeSegment(segment);
             compactor.removeSource(segment);
             segments.retireSegment(segment, segments.getClock().getNanos());
-        }
-    }
-
-    private void refreshResidency(List<Segment> sealed) {
-        int refreshCount = 0;
-        for (int visitCount = 0;
-                visitCount < sealed.size() && refreshCount < RESIDENCY_REFRESHES_PER_ROUND;
-                visitCount++) {
-            residencyCursor = (residencyCursor + 1) % sealed.size();
-            if (sealed.get(residencyCursor).refreshResidency()) {
-                refreshCount++;
-            }
         }
     }
 }

@@ -136,11 +136,14 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
-        public boolean prefetchDocument(Key key, Runnable onLoaded) {
+        public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
             IndexEntry entry = findEntry(key);
             return entry != null
                     && shared.requestPrefetcher()
-                            .prefetchRecords(entry.metadataLocation(), entry.contentLocation(), onLoaded);
+                            .prefetchRecords(
+                                    entry.metadataLocation(),
+                                    includesContent ? entry.contentLocation() : Location.NONE,
+                                    onLoaded);
         }
 
         @Override

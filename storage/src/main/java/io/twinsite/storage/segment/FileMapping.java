@@ -1,7 +1,5 @@
 package io.twinsite.storage.segment;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -10,21 +8,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A memory mapping of a file, with the kernel's last report of its cached pages. */
-record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemorySegment pageFlags)
-        implements SegmentMapping {
-    private static final int PAGE_BYTES = NativeMemory.getPageBytes();
+/** A memory mapping of a file. */
+record FileMapping(FileChannel channel, Arena arena, MemorySegment data) implements SegmentMapping {
 
     static FileMapping mapFile(Path path) throws IOException {
         var channel = FileChannel.open(path);
         var arena = Arena.ofShared();
-        var mapping = new FileMapping(
-                channel,
-                arena,
-                channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
-                Arena.ofAuto().allocate(Math.ceilDiv(channel.size(), PAGE_BYTES)));
+        var mapping =
+                new FileMapping(channel, arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
         NativeMemory.adviseRandomAccess(mapping.data);
-        mapping.refreshResidency();
+
         return mapping;
     }
 
@@ -35,17 +28,7 @@ record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemoryS
 
     @Override
     public boolean isResident(long fromOffset, long toOffset) {
-        for (long page = fromOffset / PAGE_BYTES; page * PAGE_BYTES < toOffset; page++) {
-            if ((pageFlags.get(JAVA_BYTE, page) & 1) == 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    @Override
-    public void refreshResidency() {
-        NativeMemory.readResidency(data, pageFlags);
+        return PageResidency.isResident(data, fromOffset, toOffset);
     }
 
     @Override
@@ -62,9 +45,6 @@ record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemoryS
             if (channel.read(scratch.clear().limit(length), offset) < length) {
                 throw new EOFException("short read of a segment: offset=%d, length=%d".formatted(offset, length));
             }
-        }
-        for (long page = fromOffset / PAGE_BYTES; page * PAGE_BYTES < toOffset; page++) {
-            pageFlags.set(JAVA_BYTE, page, (byte) 1);
         }
     }
 

@@ -16,9 +16,6 @@ final class MissingFileMapping implements SegmentMapping {
     }
 
     @Override
-    public void refreshResidency() {}
-
-    @Override
     public boolean isLoaded() {
         return true;
     }

@@ -21,9 +21,6 @@ public final class NativeMemory {
     private static final NativeFunction FREE = new NativeFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
     private static final NativeFunction MADVISE =
             new NativeFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-    private static final NativeFunction MINCORE =
-            new NativeFunction("mincore", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS));
-
     private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
 
     private NativeMemory() {}
@@ -51,15 +48,6 @@ public final class NativeMemory {
     /** Disables readahead for page faults in {@code mapping}. */
     static void adviseRandomAccess(MemorySegment mapping) {
         checkStatus("madvise", MADVISE.call(mapping, mapping.byteSize(), MADV_RANDOM));
-    }
-
-    /** Sets the lowest bit of one byte of {@code pageFlags} for each cached page of {@code mapping}. */
-    static void readResidency(MemorySegment mapping, MemorySegment pageFlags) {
-        checkStatus("mincore", MINCORE.call(mapping, mapping.byteSize(), pageFlags));
-    }
-
-    static int getPageBytes() {
-        return (int) new NativeFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)).call();
     }
 
     private static void checkStatus(String functionName, Object status) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,25 +25,20 @@ public final class Prefetcher {
         this.threads = threads;
     }
 
-    /** Returns whether both records are probably in memory. The second may be the first, or {@link Location#NONE}. */
-    public boolean areResident(long firstLocation, long secondLocation) {
-        return segments.getSegment(firstLocation).isResident(firstLocation)
-                && (secondLocation == Location.NONE
-                        || segments.getSegment(secondLocation).isResident(secondLocation));
-    }
-
-    /** Starts loading both records, unless they are resident or the queue is full, and returns whether it did. */
-    public boolean prefetchRecords(long firstLocation, long secondLocation, Runnable onLoaded) {
-        if (areResident(firstLocation, secondLocation)) {
+    /**
+     * Starts loading the head of one record and all of another, unless they are in memory or the queue is full, and
+     * returns whether it did.
+     *
+     * @param wholeLocation may equal {@code headLocation}, or be {@link Location#NONE}
+     */
+    public boolean prefetchRecords(long headLocation, long wholeLocation, Runnable onLoaded) {
+        Runnable load = prepareLoad(headLocation, wholeLocation);
+        if (load == null) {
             return false;
         }
-        Segment firstSegment = segments.getSegment(firstLocation);
-        long lastLocation = secondLocation == Location.NONE ? firstLocation : secondLocation;
-        Segment lastSegment = segments.getSegment(lastLocation);
         try {
             threads.execute(() -> {
-                loadRecord(firstSegment, firstLocation);
-                loadRecord(lastSegment, lastLocation);
+                load.run();
                 onLoaded.run();
             });
             return true;
@@ -51,11 +47,38 @@ public final class Prefetcher {
         }
     }
 
-    private static void loadRecord(Segment segment, long location) {
+    /** Like {@link #prefetchRecords}, but waits for the disk on this thread. */
+    public boolean loadRecords(long headLocation, long wholeLocation) {
+        Runnable load = prepareLoad(headLocation, wholeLocation);
+        if (load != null) {
+            load.run();
+        }
+        return load != null;
+    }
+
+    private @Nullable Runnable prepareLoad(long headLocation, long wholeLocation) {
+        Segment headSegment = headLocation == wholeLocation ? null : findColdSegment(headLocation, false);
+        Segment wholeSegment = wholeLocation == Location.NONE ? null : findColdSegment(wholeLocation, true);
+        if (headSegment == null && wholeSegment == null) {
+            return null;
+        }
+        return () -> {
+            loadRecord(headSegment, headLocation, false);
+            loadRecord(wholeSegment, wholeLocation, true);
+        };
+    }
+
+    private @Nullable Segment findColdSegment(long location, boolean includesBody) {
+        Segment segment = segments.getSegment(location);
+        return segment.isResident(location, includesBody) ? null : segment;
+    }
+
+    private static void loadRecord(@Nullable Segment segment, long location, boolean includesBody) {
+        if (segment == null) {
+            return;
+        }
         try {
-            if (!segment.isResident(location)) {
-                segment.loadRecord(location, SCRATCH.get());
-            }
+            segment.loadRecord(location, includesBody, SCRATCH.get());
         } catch (IOException exception) {
             // The segment may have been deleted. The read that follows reports any other failure.
             LOGGER.debug("Prefetch failed: segmentId={}", segment.getId(), exception);

@@ -79,7 +79,7 @@ public final class RecordCodec {
     /** Reads the content at {@code location}, and verifies that the record belongs to {@code key}. */
     public Content readContent(Segment segment, long location, Key key) {
         int offset = Location.getOffset(location);
-        segment.loadColdRecord(location, /* includesBody= */ true, reusedView);
+
         Content content = readContentOfHead(segment, location, key);
         byte[] body = new byte[bodyBytes];
         copyBytes(segment, offset + headBytes, body, bodyBytes);
@@ -174,7 +174,7 @@ public final class RecordCodec {
     }
 
     private ByteReader readIndexedHead(Segment segment, long location) {
-        segment.loadColdRecord(location, /* includesBody= */ false, reusedView);
+
         ByteReader head = readHead(segment, Location.getOffset(location));
         if (!matchesLocation(segment, location)) {
             throw segment.reportDamage(Location.getOffset(location));

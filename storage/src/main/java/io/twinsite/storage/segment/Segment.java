@@ -23,8 +23,8 @@ public final class Segment {
     private static final int PAUSE_PER_STEP_TIME = 8;
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    /** Holds most records whole, and nearly every head. */
-    private static final int COLD_HEAD_BYTES = 64 << 10;
+    /** Holds the head of a record, unless it has large attributes. */
+    private static final int COLD_HEAD_BYTES = 1 << 10;
 
     private final int id;
     private final String fileName;
@@ -40,9 +40,6 @@ public final class Segment {
     private volatile boolean hasReadFailed;
     private volatile boolean isSealRequested;
     private int appendOffset;
-
-    // A racy hint: a lost update only delays a refresh.
-    private boolean wasResidencyQueried;
 
     Segment(int id, String fileName, SegmentDisk disk, EngineClock clock, MemorySegment buffer, boolean bindsRecords) {
         this.bindsRecords = bindsRecords;
@@ -203,35 +200,16 @@ public final class Segment {
         mapping = newMapping;
     }
 
-    /** Returns whether the record was in memory at the last refresh or has been loaded since. Makes no system call. */
-    public boolean isResident(long location) {
+    /** Asks the kernel whether the record, or only its head, is in memory. */
+    boolean isResident(long location, boolean includesBody) {
         SegmentMapping current = mapping;
-        return current == null || isResident(current, Location.getOffset(location), getEndOffset(location));
+        return current == null
+                || current.isResident(Location.getOffset(location), getEndOffset(location, includesBody));
     }
 
-    /** Asks the kernel which pages are cached, if {@link #isResident} was called since; returns whether it asked. */
-    public boolean refreshResidency() {
-        SegmentMapping current = mapping;
-        if (current == null || !wasResidencyQueried) {
-            return false;
-        }
-        wasResidencyQueried = false;
-        current.refreshResidency();
-        return true;
-    }
-
-    void loadRecord(long location, ByteBuffer scratch) throws IOException {
-        loadRange(Location.getOffset(location), getEndOffset(location), scratch);
-    }
-
-    /** Loads an uncached record with a system call, because a page fault that waits delays every JVM safepoint. */
-    void loadColdRecord(long location, boolean includesBody, ByteBuffer scratch) {
-        SegmentMapping current = mapping;
-        long offset = Location.getOffset(location);
-        long endOffset = Math.min(getEndOffset(location), includesBody ? Long.MAX_VALUE : offset + COLD_HEAD_BYTES);
-        if (current != null && !isResident(current, offset, endOffset)) {
-            tryLoadRange(offset, endOffset, scratch);
-        }
+    /** Loads the record with a system call, because a page fault that waits delays every JVM safepoint. */
+    void loadRecord(long location, boolean includesBody, ByteBuffer scratch) throws IOException {
+        loadRange(Location.getOffset(location), getEndOffset(location, includesBody), scratch);
     }
 
     /**
@@ -307,13 +285,6 @@ public final class Segment {
         }
     }
 
-    private boolean isResident(SegmentMapping current, long fromOffset, long toOffset) {
-        if (!wasResidencyQueried) {
-            wasResidencyQueried = true;
-        }
-        return current.isResident(fromOffset, toOffset);
-    }
-
     private boolean tryLoadRange(long fromOffset, long toOffset, ByteBuffer scratch) {
         try {
             loadRange(fromOffset, toOffset, scratch);
@@ -332,8 +303,9 @@ public final class Segment {
         }
     }
 
-    private long getEndOffset(long location) {
-        return Math.min(fileBytes, Location.getOffset(location) + Location.getRoundedBytes(location));
+    private long getEndOffset(long location, boolean includesBody) {
+        long sizeBytes = Math.min(Location.getRoundedBytes(location), includesBody ? Long.MAX_VALUE : COLD_HEAD_BYTES);
+        return Math.min(fileBytes, Location.getOffset(location) + sizeBytes);
     }
 
     private StorageException createFailure(String operation, IOException cause) {

@@ -7,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -37,6 +38,7 @@ final class DocumentLock {
     private final WriteQueue queue;
     private final HeldMismatches heldMismatches;
     private final BatchTask drainTask;
+    private final PendingLoads loads = new PendingLoads();
     private TimerQueue.@Nullable Timer expiryTimer;
     private @Nullable QueuedLock queuedLock;
 
@@ -193,6 +195,10 @@ final class DocumentLock {
 
     private boolean drainBatch(BackgroundQueue backgroundQueue) {
         if (canDrain()) {
+            var documents = state.getCommitted().getStorage().getDocuments();
+            if (!loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
+                return true;
+            }
             services.damageGuard().requireDrainable(key);
         }
         try {

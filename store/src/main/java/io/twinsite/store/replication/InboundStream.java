@@ -115,8 +115,11 @@ public final class InboundStream {
         return state.getValue(HeaderField.CHECKPOINT);
     }
 
-    public void prefetchMetadata(Key key) {
-        state.getCommitted().getStorage().getDocuments().prefetchDocument(key, () -> {});
+    public boolean prefetchMetadata(Key key, Runnable onLoaded) {
+        return state.getCommitted()
+                .getStorage()
+                .getDocuments()
+                .prefetchDocument(key, /* includesContent= */ false, onLoaded);
     }
 
     public Metadata readMetadata(Key key) {

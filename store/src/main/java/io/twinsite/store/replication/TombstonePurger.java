@@ -6,6 +6,8 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
+import io.twinsite.storage.PendingLoads;
+import io.twinsite.storage.TableRecord;
 import io.twinsite.store.document.DocumentWriter;
 import io.twinsite.store.lock.LockManager;
 import io.twinsite.store.proposal.BatchTask;
@@ -14,6 +16,7 @@ import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.shard.BackgroundQueue;
 import io.twinsite.store.state.Table;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Purges the tombstones that this site received, once they are older than the retention (rule 7).
@@ -30,6 +33,7 @@ public final class TombstonePurger {
     private final LockManager locks;
     private final MergeState merge;
     private final BatchTask task;
+    private final PendingLoads loads = new PendingLoads();
     private byte[] cursor = NO_BYTES;
 
     public TombstonePurger(LeaderState state, DocumentWriter documents, LockManager locks, MergeState merge) {
@@ -63,6 +67,9 @@ public final class TombstonePurger {
                 .getTable(Table.RECEIVED_TOMBSTONES)
                 .scanRecords(cursor, cutoffKey, TOMBSTONES_PER_BATCH, Integer.MAX_VALUE);
         queue.consumeScanBudget();
+        if (!loads.prepareBatch(() -> loadTombstones(rows))) {
+            return true;
+        }
         for (var row : rows) {
             queue.consumeBudget(row.key().length);
             purgeTombstone(row.key());
@@ -70,6 +77,15 @@ public final class TombstonePurger {
         boolean hasMore = rows.size() == TOMBSTONES_PER_BATCH;
         cursor = hasMore ? rows.getLast().getSuccessorKey() : NO_BYTES;
         return hasMore;
+    }
+
+    private void loadTombstones(List<TableRecord> rows) {
+        var table = state.getCommitted().getStorage().getDocuments();
+        for (var row : rows) {
+            var reader = new ByteReader(row.key());
+            var _ = Version.readFrom(reader);
+            loads.loadDocument(table, Key.readFrom(reader), /* includesContent= */ false);
+        }
     }
 
     private void purgeTombstone(byte[] rowKey) {
