@@ -30,8 +30,8 @@ with an overdue backlog takes the stream down to that level.
 | Option | Result |
 |---|---|
 | A credit for each trimmed byte | Not built: RocksDB frees trimmed bytes later, and a shard trims for more replicas than it leads |
-| Share the reserve while the own backlog is overdue | The site that drained first stopped. `BothSitesFullTest` kept 35 mutations of one partition, and real processes paused for 70 s |
-| Share it until the site has room again | Chosen |
+| Share the reserve while the own backlog is overdue | The site that drained first stopped. `BothSitesFullTest` kept 35 mutations of one partition |
+| Share it until the site has room again | Chosen. Real processes on 2,400 MiB volumes exchanged about 700 MB each way in 40 s instead of 95 s (one run each), and kept about 300 MiB free |
 | Also force WAL compaction on a full node | Changed the free space of one simulated node in six; dropped |
 
 The simulated reserve is 1 MiB, so that test scales down the link, a follower's window and snapshot chunks. With the defaults, one turn delivers more
