@@ -1,5 +1,7 @@
 package io.twinsite.server.membership;
 
+import io.twinsite.model.ClusterVersion;
+
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.node.NodeId;
@@ -25,10 +27,10 @@ final class MemberRegistry {
     private final MemberFile file;
     private volatile MemberTable table;
 
-    MemberRegistry(NodeConfig config) {
+    MemberRegistry(NodeConfig config, ClusterVersion version) {
         this.config = config;
         file = new MemberFile(config.dataDirectory().resolve(FILE_NAME));
-        MemberTable storedTable = file.readTable();
+        MemberTable storedTable = file.readTable(version);
         table = storedTable.mergeEntries(
                 config.getSelf().initial() ? List.of() : List.of(createConfiguredEntry(config.getSelf())));
     }

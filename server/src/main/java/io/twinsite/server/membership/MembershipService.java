@@ -37,7 +37,7 @@ public final class MembershipService {
 
     public MembershipService(NodeServices services) {
         this.services = services;
-        registry = new MemberRegistry(services.config());
+        registry = new MemberRegistry(services.config(), services.storage().getClusterVersion());
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
         coordinator = new PlacementCoordinator(services, registry, control);
