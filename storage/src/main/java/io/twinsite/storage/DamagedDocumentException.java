@@ -7,14 +7,16 @@ package io.twinsite.storage;
 public final class DamagedDocumentException extends CorruptionException {
     private static final long serialVersionUID = 1L;
 
-    private final long position;
+    private final int partition;
+private final long position;
 
-    public DamagedDocumentException(String message, long position) {
-        super(message);
+    public DamagedDocumentException(String message, int partition, long position) { super(message); this.partition = partition;
         this.position = position;
     }
 
-    /** Returns the document's position in {@link ScanOrder}. */
+    public int getPartition() { return partition; }
+
+/** Returns the document's position in {@link ScanOrder}. */
     public long getPosition() {
         return position;
     }

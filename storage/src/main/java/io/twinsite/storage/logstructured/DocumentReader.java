@@ -116,8 +116,7 @@ final class DocumentReader {
                         .formatted(
                                 cause.getMessage(),
                                 partition,
-                                key == null ? "position=" + entry.position() : "key=" + key),
-                entry.position());
+                                key == null ? "position=" + entry.position() : "key=" + key), partition, entry.position());
     }
 
     private static <T> @Nullable T readIfIntact(Supplier<T> read) {
