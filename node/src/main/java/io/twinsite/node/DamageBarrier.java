@@ -1,8 +1,7 @@
 package io.twinsite.node;
 
-import io.twinsite.storage.DamagedDocumentException;
-
 import io.twinsite.raft.MultiRaft;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ShardStorage;
 
@@ -29,9 +28,11 @@ public final class DamageBarrier {
         try {
             step.run();
         } catch (DamagedPartitionException damage) {
-            reportDamage(damage); } catch (DamagedDocumentException damage) {
-// The interrupted operation cannot be repeated after the record's repair.
-raft.reportDamage(damage.getPartition(), String.valueOf(damage.getMessage())); }
+            reportDamage(damage);
+        } catch (DamagedDocumentException damage) {
+            // The interrupted operation cannot be repeated after the record's repair.
+            raft.reportDamage(damage.getPartition(), String.valueOf(damage.getMessage()));
+        }
     }
 
     /** Reports the damage that the engine has found by itself, or in an earlier run. */

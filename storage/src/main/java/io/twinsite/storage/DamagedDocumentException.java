@@ -8,15 +8,19 @@ public final class DamagedDocumentException extends CorruptionException {
     private static final long serialVersionUID = 1L;
 
     private final int partition;
-private final long position;
+    private final long position;
 
-    public DamagedDocumentException(String message, int partition, long position) { super(message); this.partition = partition;
+    public DamagedDocumentException(String message, int partition, long position) {
+        super(message);
+        this.partition = partition;
         this.position = position;
     }
 
-    public int getPartition() { return partition; }
+    public int getPartition() {
+        return partition;
+    }
 
-/** Returns the document's position in {@link ScanOrder}. */
+    /** Returns the document's position in {@link ScanOrder}. */
     public long getPosition() {
         return position;
     }

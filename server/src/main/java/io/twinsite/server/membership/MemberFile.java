@@ -1,8 +1,7 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.model.ClusterVersion;
-
 import io.twinsite.files.RedundantFile;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.ConfigFiles;
 import java.io.IOException;
@@ -22,9 +21,12 @@ final class MemberFile {
     }
 
     /** Before {@link ClusterVersion#V2}, a release that ignores the copy may have changed the file. */
-MemberTable readTable(ClusterVersion version) { try {
-if (!version.isActive(ClusterVersion.V2)) { Files.deleteIfExists(storage.getCopy()); }
-if (storage.restoreFromCopy()) {
+    MemberTable readTable(ClusterVersion version) {
+        try {
+            if (!version.isActive(ClusterVersion.V2)) {
+                Files.deleteIfExists(storage.getCopy());
+            }
+            if (storage.restoreFromCopy()) {
                 LOG.warn("restored the member list from its copy: file={}", storage.file());
             }
             if (!Files.exists(storage.file())) {

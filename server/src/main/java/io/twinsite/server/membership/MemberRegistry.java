@@ -1,9 +1,8 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.model.ClusterVersion;
-
 import static java.util.Objects.requireNonNull;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;

@@ -116,7 +116,9 @@ final class DocumentReader {
                         .formatted(
                                 cause.getMessage(),
                                 partition,
-                                key == null ? "position=" + entry.position() : "key=" + key), partition, entry.position());
+                                key == null ? "position=" + entry.position() : "key=" + key),
+                partition,
+                entry.position());
     }
 
     private static <T> @Nullable T readIfIntact(Supplier<T> read) {
