@@ -2,6 +2,7 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
@@ -25,10 +26,10 @@ final class MemberRegistry {
     private final MemberFile file;
     private volatile MemberTable table;
 
-    MemberRegistry(NodeConfig config) {
+    MemberRegistry(NodeConfig config, ClusterVersion version) {
         this.config = config;
         file = new MemberFile(config.dataDirectory().resolve(FILE_NAME));
-        MemberTable storedTable = file.readTable();
+        MemberTable storedTable = file.readTable(version);
         table = storedTable.mergeEntries(
                 config.getSelf().initial() ? List.of() : List.of(createConfiguredEntry(config.getSelf())));
     }

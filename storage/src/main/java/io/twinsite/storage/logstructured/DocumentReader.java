@@ -117,6 +117,7 @@ final class DocumentReader {
                                 cause.getMessage(),
                                 partition,
                                 key == null ? "position=" + entry.position() : "key=" + key),
+                partition,
                 entry.position());
     }
 
