@@ -34,20 +34,21 @@ public final class BenchSession implements AutoCloseable {
     private final Workload workload;
     private final ClientSettings settings;
     private final Consumer<String> progress;
-    private final Instant startTime = Instant.now();
     private final Violations violations = new Violations();
     private final History history;
     private final WorkerPool workers;
     private final ClusterObserver observer;
+    private final ConflictLogReader conflictLogs;
 
     /** Connects to both sites. {@code progress} receives one sentence for each phase. */
     public BenchSession(ClusterFile cluster, Workload workload, ClientSettings settings, Consumer<String> progress) {
         this.workload = workload;
         this.settings = settings;
         this.progress = progress;
+        this.observer = new ClusterObserver(ApiClient.forCluster(cluster));
+        this.conflictLogs = new ConflictLogReader(observer.client(), workload.keys(), workload.reusesDocuments() ? Instant.now() : null);
         this.history = new History(settings.historyDirectory());
         this.workers = new WorkerPool(cluster, workload, settings.threadCount(), history);
-        this.observer = new ClusterObserver(ApiClient.forCluster(cluster));
     }
 
     public static BenchSession open(ClusterFile cluster, Workload workload, Consumer<String> progress) {
@@ -126,9 +127,7 @@ public final class BenchSession implements AutoCloseable {
 
     private void readConflictLogs() {
         History.Recorder recorder = history.createRecorder();
-        new ConflictLogReader(observer.client(), workload.keys(), workload.reusesDocuments() ? startTime : null)
-                .readRecords()
-                .forEach(recorder::recordOperation);
+        conflictLogs.readRecords().forEach(recorder::recordOperation);
         recorder.flush();
     }
 

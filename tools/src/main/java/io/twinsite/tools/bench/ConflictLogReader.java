@@ -15,6 +15,7 @@ import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.bench.history.Operation;
 import io.twinsite.tools.bench.workload.BodyStamp;
 import io.twinsite.tools.bench.workload.KeySpace;
@@ -35,12 +36,17 @@ final class ConflictLogReader {
     private final ConflictFilter filter;
     private final List<Operation> records = new ArrayList<>();
 
-    /** A non-null {@code since} excludes the records of earlier runs on the same keys. */
+    /** The notes about records that a site lost before the run, which therefore concern none of its writes. */
+    private final List<String> initialNotes;
+
+    /** Create it before the first write. A non-null {@code since} excludes the records of earlier runs on the same keys. */
     ConflictLogReader(ApiClient client, KeySpace keys, @Nullable Instant since) {
         this.client = client;
         this.keys = keys;
         this.filter =
                 new ConflictFilter(null, keys.prefix(), null, since == null ? null : since.toString(), null, true);
+        var emptyRange = new ConflictFilter(null, null, null, null, Instant.EPOCH.plusSeconds(1).toString(), true);
+        this.initialNotes = new ConflictQueries(client, emptyRange).fetchPage(1, null).notes();
     }
 
     List<Operation> readRecords() {
@@ -54,11 +60,13 @@ final class ConflictLogReader {
     private ConflictExportLine.Summary exportRecords() {
         records.clear();
         var request = ApiRequest.get(ApiPaths.CONFLICT_EXPORT).setParameters(filter.toParameters());
-        return client.streamJsonLines(request, ConflictExportLine.class, this::addRecord)
+        ConflictExportLine.Summary summary = client.streamJsonLines(request, ConflictExportLine.class, this::addRecord)
                 .map(ConflictExportLine::summary)
-                .filter(ConflictExportLine.Summary::complete)
-                .orElseThrow(() ->
-                        new ToolException("the export of the conflict logs is incomplete; see `twinsite status`"));
+                .orElseThrow(() -> new ToolException("the export of the conflict logs ended without a summary"));
+        if (!initialNotes.containsAll(summary.notes())) {
+            throw new ToolException("the export of the conflict logs is incomplete: notes=" + summary.notes());
+        }
+        return summary;
     }
 
     private void addRecord(ConflictExportLine line) {
