@@ -46,7 +46,8 @@ public final class BenchSession implements AutoCloseable {
         this.settings = settings;
         this.progress = progress;
         this.observer = new ClusterObserver(ApiClient.forCluster(cluster));
-        this.conflictLogs = new ConflictLogReader(observer.client(), workload.keys(), workload.reusesDocuments() ? Instant.now() : null);
+        this.conflictLogs = new ConflictLogReader(
+                observer.client(), workload.keys(), workload.reusesDocuments() ? Instant.now() : null);
         this.history = new History(settings.historyDirectory());
         this.workers = new WorkerPool(cluster, workload, settings.threadCount(), history);
     }

@@ -45,8 +45,10 @@ final class ConflictLogReader {
         this.keys = keys;
         this.filter =
                 new ConflictFilter(null, keys.prefix(), null, since == null ? null : since.toString(), null, true);
-        var emptyRange = new ConflictFilter(null, null, null, null, Instant.EPOCH.plusSeconds(1).toString(), true);
-        this.initialNotes = new ConflictQueries(client, emptyRange).fetchPage(1, null).notes();
+        var emptyRange = new ConflictFilter(
+                null, null, null, null, Instant.EPOCH.plusSeconds(1).toString(), true);
+        this.initialNotes =
+                new ConflictQueries(client, emptyRange).fetchPage(1, null).notes();
     }
 
     List<Operation> readRecords() {
