@@ -63,9 +63,10 @@ class SiteLossIT {
     }
 
     @Test
-    void emptiedInitialNodesWaitForAddedNodeThatMayHoldTheirPartitions() {
+    void emptiedInitialNodesWaitForLostAddedNodeUntilRecoveryIsConfirmed() {
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
         CLUSTER.waitUntilHealthy();
+        CLUSTER.putDocument("east", "copied", "1");
         CLUSTER.getNode("west-4").kill();
 
         wipeNodes("west-1", "west-2", "west-3");
@@ -73,10 +74,10 @@ class SiteLossIT {
         Conditions.waitUntilAsserted(() -> assertThat(
                         CLUSTER.runTwinsite("status", "--site=west").stdout())
                 .containsPattern("partition_count=16.*waiting for west-4|waiting for west-4.*partition_count=16"));
-        CLUSTER.startNodes("west-4");
         Conditions.waitUntilAsserted(() -> CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes")
                 .assertSuccess());
-        CLUSTER.waitUntilHealthy();
+        CLUSTER.runTwinsite("cluster", "remove-node", "west-4").assertSuccess();
+        CLUSTER.assertDocument("west", "copied", "1");
         CLUSTER.assertSitesIdentical();
     }
 
