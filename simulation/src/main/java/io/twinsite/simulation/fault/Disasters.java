@@ -20,8 +20,9 @@ import java.util.function.Consumer;
 /** The faults after which one site goes backward (rule 10), and the operator who forces its recovery. */
 final class Disasters {
     private static final Duration RECOVERY_DELAY = Duration.ofMillis(1200);
-    private static final Duration CUT_DURATION_AFTER_RESTORE = Duration.ofSeconds(4);
+    private static final Duration CUT_DURATION = Duration.ofSeconds(4);
     private static final Duration MIN_DISASTER_INTERVAL = Duration.ofSeconds(6);
+    private static final Duration BACKLOG_RESTORE_DELAY = Duration.ofSeconds(7);
     private static final int OVERRIDE_COUNT = 8;
 
     private final SimulatedCluster cluster;
@@ -59,6 +60,7 @@ final class Disasters {
                 new Fault("two_empty_disks", _ -> wipeTwoNodes()),
                 new Fault("site_restore", _ -> restartSite(Kind.RESTORE, backups::restoreSite)),
                 new Fault("site_restore_during_cut", _ -> restoreSiteDuringCut()),
+                new Fault("site_restore_of_backlog", _ -> restoreBacklog()),
                 new Fault("site_wipe", _ -> wipeSite(Kind.WIPE)),
                 new Fault("site_wipe_during_cut", _ -> wipeSiteDuringCut(Kind.WIPE)),
                 new Fault("site_wipe_with_override", _ -> wipeSiteDuringCut(Kind.WIPE_WITH_OVERRIDE)),
@@ -99,15 +101,15 @@ final class Disasters {
         if (!isDisasterDue()) {
             return Fault.SKIPPED;
         }
-        Runnable healLink = cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != receiver.site());
+        Runnable healLink = cutLink();
         Runnable startNodes = wipeSite(kind);
         return () -> {
             startNodes.run();
-            scheduler.scheduleAfter(CUT_DURATION_AFTER_RESTORE.toNanos(), healLink);
+            scheduler.scheduleAfter(CUT_DURATION.toNanos(), healLink);
             // Some of the overrides come after the cut, and interrupt a copy.
             for (int count = 0; kind == Kind.WIPE_WITH_OVERRIDE && count < OVERRIDE_COUNT; count++) {
                 scheduler.scheduleWithin(
-                        CUT_DURATION_AFTER_RESTORE.multipliedBy(3).dividedBy(2), this::serveEmpty);
+                        CUT_DURATION.multipliedBy(3).dividedBy(2), this::serveEmpty);
             }
         };
     }
@@ -147,8 +149,34 @@ final class Disasters {
         backups.takeBackup();
         return () -> {
             restartSite(Kind.RESTORE, backups::restoreLatestBackup).run();
-            scheduler.scheduleAfter(CUT_DURATION_AFTER_RESTORE.toNanos(), healLink);
+            scheduler.scheduleAfter(CUT_DURATION.toNanos(), healLink);
         };
+    }
+
+    /**
+     * Occurs once, and early enough to end before the other faults do. The backup holds unsent writes of a leader that
+     * has had no handshake, which the site sends again after the other site may have deleted and purged their documents.
+     */
+    private Runnable restoreBacklog() {
+        if (hasRestoredDuringCut || scheduler.getNowNanos() > BACKLOG_RESTORE_DELAY.toNanos()) {
+            return Fault.SKIPPED;
+        }
+        hasRestoredDuringCut = true;
+        Runnable healLink = cutLink();
+        cluster.getNodes(site).forEach(SimulatedNode::killProcess);
+        cluster.getNodes(site).forEach(SimulatedNode::startProcess);
+        scheduler.scheduleAfter(CUT_DURATION.toNanos(), () -> {
+            backups.takeBackup();
+            healLink.run();
+        });
+        scheduler.scheduleAfter(
+                BACKLOG_RESTORE_DELAY.toNanos(),
+                () -> restartSite(Kind.RESTORE, backups::restoreLatestBackup).run());
+        return Fault.NO_UNDO;
+    }
+
+    private Runnable cutLink() {
+        return cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != receiver.site());
     }
 
     private Runnable restartSite(Kind kind, Consumer<Site> diskReplacement) {
