@@ -99,6 +99,10 @@ public final class NodeStorage {
         return engine.getScrubProgress();
     }
 
+    public boolean hasQuarantinedData() {
+        return directory.hasQuarantinedData();
+    }
+
     public long getEngineBytes() {
         return engine.getDiskBytes();
     }
@@ -119,7 +123,7 @@ public final class NodeStorage {
         return wal.getLog().getDiskBytes();
     }
 
-    WalService getWal() {
+    public WalService getWal() {
         return wal;
     }
 

@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -21,16 +23,19 @@ import org.rocksdb.SstFileReader;
 final class RocksScrubber {
     private static final long BYTES_PER_SECOND = 8 << 20;
     private static final long PASS_INTERVAL_NANOS = Duration.ofHours(6).toNanos();
-    private static final String FILE_NAME_PATTERN = "[0-9]+\\.(sst|blob|log)|MANIFEST-[0-9]+";
+    private static final String FILE_NAME_PATTERN = "[0-9]+\\.(blob|log)|MANIFEST-[0-9]+";
 
     private final Path directory;
+    private final Supplier<List<File>> tableFileLister;
     private final Consumer<String> damageListener;
     private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
     private final Queue<File> remainingFiles = new ArrayDeque<>();
     private long passBytes;
     private long checkedPassBytes;
 
-    RocksScrubber(Path directory, Consumer<String> damageListener) {
+    /** {@code tableFileLister} omits the table files that are being written, which look damaged. */
+    RocksScrubber(Path directory, Supplier<List<File>> tableFileLister, Consumer<String> damageListener) {
+        this.tableFileLister = tableFileLister;
         this.directory = directory;
         this.damageListener = damageListener;
     }
@@ -49,6 +54,7 @@ final class RocksScrubber {
         if (remainingFiles.isEmpty()) {
             File[] files = directory.toFile().listFiles((_, name) -> name.matches(FILE_NAME_PATTERN));
             remainingFiles.addAll(Arrays.asList(Objects.requireNonNullElse(files, new File[0])));
+            remainingFiles.addAll(tableFileLister.get());
             passBytes = remainingFiles.stream().mapToLong(File::length).sum();
             checkedPassBytes = 0;
         }
