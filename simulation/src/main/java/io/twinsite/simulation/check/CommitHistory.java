@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -107,7 +108,7 @@ final class CommitHistory implements Invariant {
                             scheduler.getNowNanos(), change.kind(), change.version(), change.cas()));
         }
         if (replica.getQueries().getStatus().lastSequence() > positions.streamSequence) {
-            for (var mutation : replica.readMutations(positions.streamSequence + 1)) {
+            for (var mutation : readIntactMutations(replica, positions.streamSequence + 1)) {
                 Violation.checkThat(
                         mutation.sequence() == ++positions.streamSequence,
                         "the mutation log has a gap",
@@ -115,6 +116,16 @@ final class CommitHistory implements Invariant {
                         mutation);
                 recordMutation(site, mutation);
             }
+        }
+    }
+
+    // The next replica that applies the entries supplies what a damaged one cannot.
+    private List<Mutation> readIntactMutations(Replica replica, long fromSequence) {
+        try {
+            return replica.readMutations(fromSequence);
+        } catch (DamagedPartitionException _) {
+            scheduler.addCoverage("stream.damaged_reads", 1);
+            return List.of();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -49,7 +50,7 @@ final class RecoveryRecords implements Invariant {
         }
         try {
             readChanges(replica);
-        } catch (DamagedDocumentException _) {
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
             cluster.getScheduler().addCoverage("feed.damaged_pages", 1);
         }
     }

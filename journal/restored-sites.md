@@ -1,0 +1,50 @@
+# What a restored site may read and replace
+
+## Problem
+
+A site restored from old disks served old data even with the link up. Its new writes replaced forgotten ones without a
+conflict record, and a restore revived 15 of 64 deleted and purged documents at both sites.
+
+## Records
+
+A write's vector covers every earlier version of its own site, even a forgotten one, so the vector cannot tell a causal
+overwrite from a blind one. The intact side therefore streams back each version that a write from the incomplete side
+replaces. The restored side records it, because only it knows where its history ends.
+[The model](../experiments/replication-model/check_restore.py) checks this in 189,151 states:
+
+| Simpler design | Result |
+|---|---|
+| Send nothing back, or trust the site's own vector entry | An unseen version is dropped without a record |
+| No timestamp for the end of the retained history, or no table of arrivals | A causal overwrite is recorded |
+| Apply replays from the restored backlog | A purged document is revived |
+
+## Two faults that the model could not show
+
+Its handshake and its exchange of documents are each one step.
+
+- **The streams open independently.** A side that has forgotten only the other site's writes passes its outbound
+  handshake, because only the other site's offer reveals that loss. If that offer came late, new writes crossed first and
+  replaced forgotten ones without a record. The tests had passed because both offers left in the same turn. A leader now
+  streams only after it has accepted an offer. This applies to every leadership, since nothing durable says that a restore
+  has not happened. Paused streams still make their offers.
+- **Purge markers follow the documents.** Reads resumed once the other site's documents were applied, but the marker that
+  removes a purged document answers this side's scan, a round trip later. The simulator found reads of deleted documents
+  in that window. The refusal now lasts until the merge ends.
+
+## Checking it in the simulator
+
+`RecoveryReads` first required a restored site to be as new as the intact one at the time of the restore. That was wrong:
+a write in flight is ordinary lag. It now requires what both sites had held, in runs without any other fault, where "the
+link is up" is certain. An emptied site gets the stricter test under all faults.
+
+| Seeded bug | First failing seed |
+|---|--:|
+| `empty-partition-serves` | 248 |
+| `no-displaced-versions` | 81 |
+| `restored-site-reads-old-data` | 257 |
+| `replay-revives-document` | 157, with a disaster in every run |
+
+The last one survived 3,000 seeds until a fault took its backup during an outage, after a restart. Two more bugs survived
+3,000 seeds, and only `EmptyPartitionTest` and `RestoredSiteTest` catch them: streaming before the offer, and serving
+before the other site's backlog has arrived. Both need a partition that one site has not written, which the workload
+rarely leaves.
