@@ -32,9 +32,11 @@ class RecordDamageIT {
         for (int round = 0; round < 2; round++) {
             String marker = "flush-marker-" + round;
             CLUSTER.putDocument("east", marker, "{}");
-            Conditions.waitUntil("every node has flushed", () -> NODES.stream()
-                    .allMatch(node -> listSegments(node).stream()
-                            .anyMatch(file -> readText(file).contains(marker))));
+            Conditions.waitUntil(
+                    "every node has flushed",
+                    () -> NODES.stream()
+                            .allMatch(node -> listSegments(node).stream()
+                                    .anyMatch(file -> readText(file).contains(marker))));
         }
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < DOCUMENT_COUNT; index++) {
@@ -43,7 +45,8 @@ class RecordDamageIT {
 
         CLUSTER.startNodes(NODES.toArray(String[]::new));
 
-        IntStream.range(0, DOCUMENT_COUNT).forEach(index -> CLUSTER.assertDocument("east", getKey(index), getBody(index)));
+        IntStream.range(0, DOCUMENT_COUNT)
+                .forEach(index -> CLUSTER.assertDocument("east", getKey(index), getBody(index)));
         CLUSTER.runTwinsite("link", "heal").assertSuccess();
         CLUSTER.assertSitesIdentical();
         assertThat(NODES).noneMatch(node -> Files.exists(getDirectory(node).resolve("quarantine")));

@@ -1,6 +1,5 @@
 package io.twinsite.simulation.check;
 
-import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -9,6 +8,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.api.Change;
 import io.twinsite.store.api.ChangeCursor;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package io.twinsite.simulation.check;
 
-import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -9,6 +8,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.ChangeCursor;
 import io.twinsite.store.api.ChangePage;

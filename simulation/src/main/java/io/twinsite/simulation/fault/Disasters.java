@@ -108,8 +108,7 @@ final class Disasters {
             scheduler.scheduleAfter(CUT_DURATION.toNanos(), healLink);
             // Some of the overrides come after the cut, and interrupt a copy.
             for (int count = 0; kind == Kind.WIPE_WITH_OVERRIDE && count < OVERRIDE_COUNT; count++) {
-                scheduler.scheduleWithin(
-                        CUT_DURATION.multipliedBy(3).dividedBy(2), this::serveEmpty);
+                scheduler.scheduleWithin(CUT_DURATION.multipliedBy(3).dividedBy(2), this::serveEmpty);
             }
         };
     }
