@@ -11,7 +11,7 @@ data and so tripped its latent error: one flipped bit on each of three nodes sto
 |---|---|
 | Mark the replica damaged and send it a snapshot | Kept as the fallback. Alone it fails when every replica of a partition has one bad record, since an export must be whole, and it moves about 1.5 million documents to mend one |
 | The leader logs the good copy as a new entry | Needs a quorum and a leader that holds or fetches the copy, and a new effect. A follower's damage would still need a request to the leader. Not built |
-| Store a "lost body" marker, so that scans and snapshots pass | Every reader of content would have to know the marker, and one that did not would stream it to the other site. Not built. The price: a lost body blocks its partition's snapshots until it is replaced or accepted |
+| Store a "lost body" marker, so that scans and snapshots pass | Every reader of content would have to know the marker, and one that did not would stream it to the other site. Not built. At first a lost document then blocked its partition's snapshots, which the independent check showed as a replaced disk that never refilled. A snapshot now carries the key, and the receiver stores a record with a wrong checksum, so no reader needs a new case |
 | Each replica fetches a copy by itself, outside Raft | Chosen. Applied state is a function of the log, so a copy of the same identity changes nothing that Raft knows of |
 
 ## Identity
@@ -22,8 +22,8 @@ equals any replica's record at an index between them. A copy from a replica that
 up; one from a replica that is behind is refused. The change sequence would not have sufficed anyway: a lost conflict
 changes the vector without it.
 
-A body needs only (key, version), which also holds across sites. It travels uncompressed, because the other site's
-dictionary may be missing here. The repaired record is therefore larger than the original until its next write.
+A body needs only (key, version), which also holds across sites. Between sites it travels uncompressed, because
+the dictionary may be missing here. A restored site can issue a version twice, so the other site is asked last.
 
 ## Meeting damage in the middle of an operation
 

@@ -1,5 +1,7 @@
 package io.twinsite.storage;
 
+import java.util.Set;
+import io.twinsite.model.Key;
 /**
  * The applied state of one replica. Only the owning shard's thread may use it and the objects that it returns.
  *
@@ -36,7 +38,12 @@ public interface PartitionStorage {
     byte[] getHeader();
 
     /** Captures the whole partition as of the applied index. Call it between log entries. */
-    SnapshotExport openExport();
+    default SnapshotExport openExport() {
+return openExport(Set.of());
+}
+
+/** Like {@link #openExport()}, but a damaged document of {@code lostKeys} arrives damaged instead of ending the export. */
+SnapshotExport openExport(Set<Key> lostKeys);
 
     /** Clears the partition and starts filling it from a snapshot. An unfinished import needs no cleanup. */
     SnapshotImport beginImport();

@@ -163,7 +163,7 @@ public final class Partition implements StateMachine {
 
     @Override
     public SnapshotExport exportSnapshot() {
-        return snapshots.exportSnapshot();
+        return snapshots.exportSnapshot(records.listKeysLostAtSite());
     }
 
     @Override

@@ -26,7 +26,7 @@ import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.recovery.StreamIdentity;
 import io.twinsite.store.repair.DamageGuard;
-import io.twinsite.store.repair.LossAcceptor;
+
 import io.twinsite.store.repair.ReplicaRecords;
 import io.twinsite.store.replication.InboundStream;
 import io.twinsite.store.replication.MutationResolver;
@@ -60,7 +60,7 @@ final class PartitionLeader {
     private final MergeState merge;
     private final StaleReadGuard staleReadGuard;
     private final DamageGuard damageGuard;
-    private final LossAcceptor lossAcceptor;
+    
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
     private final InboundStream inboundStream;
@@ -78,11 +78,11 @@ final class PartitionLeader {
         var identity = new StreamIdentity(state);
         merge = new MergeState(state);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
-        damageGuard = new DamageGuard(state, documents, merge, records, this::submit);
+        damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(new LockServices(
                 state, replies, clock, documents, localWriter, damageGuard, resolver::resolveMutation));
-        lossAcceptor = new LossAcceptor(state, documents, clock, locks, damageGuard);
+        
         conflictPurger = new ConflictPurger(state, replies);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
@@ -149,7 +149,7 @@ final class PartitionLeader {
     }
 
     void acceptLoss(Key key, Consumer<Response> callback) {
-        replies.sendResult(callback, lossAcceptor.deleteLostDocument(key));
+        damageGuard.acceptLoss(key, callback);
     }
 
     void close() {

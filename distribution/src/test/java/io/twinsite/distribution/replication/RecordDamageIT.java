@@ -1,5 +1,6 @@
 package io.twinsite.distribution.replication;
 
+import io.twinsite.distribution.fixture.SegmentFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,22 +26,14 @@ class RecordDamageIT {
 
     /** Each document loses its body or its metadata on one node. The writes exist only at east. */
     @Test
-    void keepsUnshippedWritesWithFlippedBitsOnEveryNode() throws IOException {
+    void keepsUnshippedWritesWithFlippedBitsOnEveryNode() {
         CLUSTER.runTwinsite("link", "cut").assertSuccess();
         IntStream.range(0, DOCUMENT_COUNT).forEach(index -> CLUSTER.putDocument("east", getKey(index), getBody(index)));
-        // A start replays the writes that no flush has covered, and would replace their damaged records.
-        for (int round = 0; round < 2; round++) {
-            String marker = "flush-marker-" + round;
-            CLUSTER.putDocument("east", marker, "{}");
-            Conditions.waitUntil(
-                    "every node has flushed",
-                    () -> NODES.stream()
-                            .allMatch(node -> listSegments(node).stream()
-                                    .anyMatch(file -> readText(file).contains(marker))));
-        }
+var segments = new SegmentFiles(CLUSTER);
+segments.waitForFlush("east", NODES);
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < DOCUMENT_COUNT; index++) {
-            flipBit(NODES.get(index % NODES.size()), index % 2 == 0 ? getKey(index) : getBody(index));
+            segments.flipBit(NODES.get(index % NODES.size()), index % 2 == 0 ? getKey(index) : getBody(index));
         }
 
         CLUSTER.startNodes(NODES.toArray(String[]::new));
@@ -50,37 +43,6 @@ class RecordDamageIT {
         CLUSTER.runTwinsite("link", "heal").assertSuccess();
         CLUSTER.assertSitesIdentical();
         assertThat(NODES).noneMatch(node -> Files.exists(getDirectory(node).resolve("quarantine")));
-    }
-
-    private static void flipBit(String node, String text) throws IOException {
-        int flipCount = 0;
-        for (Path segment : listSegments(node)) {
-            int offset = readText(segment).indexOf(text);
-            if (offset >= 0) {
-                try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
-                    file.seek(offset);
-                    file.write(text.charAt(0) ^ 1);
-                }
-                flipCount++;
-            }
-        }
-        assertThat(flipCount).as("copies of %s on %s", text, node).isPositive();
-    }
-
-    private static List<Path> listSegments(String node) {
-        try (var files = Files.list(getDirectory(node).resolve("current/engine/segments"))) {
-            return files.toList();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
-    private static String readText(Path file) {
-        try {
-            return Files.readString(file, ISO_8859_1);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
     }
 
     private static Path getDirectory(String node) {

@@ -121,7 +121,8 @@ public final class RecordRepairer {
         var message = RepairMessage.decode(buffer, length);
         ReplicaRecords records = recordsByPartition.get(message.partition());
         CopySearch search = searches.get(new RecordId(message.partition(), message.position()));
-        if (records == null) {
+        boolean isSameSite = sender.site() == self.site();
+if (records == null) {
             return;
         }
         switch (message.payload()) {
@@ -132,33 +133,25 @@ public final class RecordRepairer {
                         new MetadataReply(
                                 getGroupStatus(message.partition()).historyId(),
                                 records.readMetadataCopy(message.position())));
-            case ContentRequest(Key key, Version version) -> supplyContent(sender, message, records, key, version);
+            case ContentRequest(Key key, Version version) -> sendReply(sender, message, new ContentReply(key, version, records.readContentCopy(key, version, !isSameSite)));
             case MetadataReply reply
             when search != null -> {
                 search.repair.offerMetadata(
                         reply.copy(),
-                        sender.site() == self.site()
-                                && reply.historyId()
+                        isSameSite && reply.historyId()
                                         == getGroupStatus(search.partition).historyId());
                 handleReply(search, sender);
             }
             case ContentReply reply
             when search != null -> {
-                if (reply.content() != null) {
+                // A restored site can issue a version again, so its own replicas get time to answer first.
+if (reply.content() != null && (isSameSite || haveAllReplicasAnswered(search) || search.repair.isLost())) {
                     search.repair.offerContent(reply.key(), reply.version(), reply.content());
                     lastSupplier = sender;
                 }
                 handleReply(search, sender);
             }
             case MetadataReply _, ContentReply _ -> {}
-        }
-    }
-
-    private void supplyContent(NodeId target, RepairMessage request, ReplicaRecords records, Key key, Version version) {
-        try {
-            sendReply(target, request, new ContentReply(key, version, records.readContentCopy(key, version)));
-        } catch (CorruptionException exception) {
-            raft.reportDamage(request.partition(), String.valueOf(exception.getMessage()));
         }
     }
 
@@ -243,12 +236,16 @@ public final class RecordRepairer {
         }
         runningSearches.remove(search);
         pausedSearches.add(search);
-        if (search.isOverdue(nowNanos) && !search.repair.isLost()) {
-            search.repair.markLost();
+        if (search.isOverdue(nowNanos)) {
+search.repair.markLost(haveAllReplicasAnswered(search));
         }
     }
 
-    private List<NodeId> listSources(int partition) {
+    private boolean haveAllReplicasAnswered(CopySearch search) {
+return search.getSilentNodes().stream().noneMatch(node -> node.site() == self.site());
+}
+
+private List<NodeId> listSources(int partition) {
         var sources = new ArrayList<NodeId>();
         for (int member : getGroupStatus(partition).membership().getMembers()) {
             var node = new NodeId(self.site(), member);

@@ -1,5 +1,7 @@
 package io.twinsite.storage.engine;
 
+import java.util.Set;
+import io.twinsite.model.Key;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.storage.DamagedPartitionException;
@@ -105,8 +107,8 @@ final class BufferedPartition implements PartitionStorage {
     }
 
     @Override
-    public SnapshotExport openExport() {
-        return new SnapshotWriter(this, store.openSnapshot(partition));
+    public SnapshotExport openExport(Set<Key> lostKeys) {
+return new SnapshotWriter(this, store.openSnapshot(partition), lostKeys);
     }
 
     @Override

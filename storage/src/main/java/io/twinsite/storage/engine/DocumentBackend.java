@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -30,6 +31,9 @@ public interface DocumentBackend {
     interface Documents extends DocumentTable, BufferedComponent {
         /** Captures the documents, given a snapshot of the store that was just taken. */
         DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot);
+
+/** Makes {@code key}, which must be absent, exist with a record that reads as damaged. */
+void putDamagedRecord(Key key);
     }
 
     /** A point-in-time view of one partition's documents. */
@@ -37,7 +41,10 @@ public interface DocumentBackend {
     interface DocumentSnapshot extends AutoCloseable {
         DocumentPage scanDocuments(long position, int maxCount, int maxBytes);
 
-        @Override
+        /** Omits the document with {@code fingerprint}, which is damaged, from the scans. */
+default void excludeDocument(long fingerprint) {}
+
+@Override
         default void close() {}
     }
 }

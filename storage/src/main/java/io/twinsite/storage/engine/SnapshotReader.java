@@ -1,5 +1,7 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.Document;
 import io.twinsite.model.MalformedDataException;
@@ -33,7 +35,8 @@ final class SnapshotReader implements SnapshotImport {
             int tag = reader.readByte();
             switch (tag) {
                 case SnapshotFormat.DOCUMENT -> partition.getDocuments().putDocument(Document.readFrom(reader));
-                case SnapshotFormat.MUTATION -> readMutation(reader);
+                case SnapshotFormat.LOST_DOCUMENT -> readLostDocument(reader);
+case SnapshotFormat.MUTATION -> readMutation(reader);
                 case SnapshotFormat.RECORD -> readRecord(reader);
                 case SnapshotFormat.TRAILER -> readTrailer(reader);
                 default -> throw new MalformedDataException("unknown snapshot item: tag=" + tag);
@@ -50,7 +53,15 @@ final class SnapshotReader implements SnapshotImport {
         partition.requestFlush(() -> {});
     }
 
-    private void readMutation(ByteReader reader) {
+    private void readLostDocument(ByteReader reader) {
+Key key = Key.readFrom(reader);
+partition.getDocuments().putDamagedRecord(key);
+if (reader.readBoolean()) {
+partition.getDocuments().putMetadata(key, DocumentMetadata.readFrom(reader));
+}
+}
+
+private void readMutation(ByteReader reader) {
         Mutation mutation = Mutation.readFrom(reader);
         continueLogAt(mutation.sequence());
         partition.getMutationLog().appendMutation(mutation);

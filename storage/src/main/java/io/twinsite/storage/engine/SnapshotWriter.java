@@ -1,5 +1,11 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.StoredDocument;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Set;
+import io.twinsite.model.Key;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
 import io.twinsite.model.Mutation;
@@ -22,7 +28,8 @@ final class SnapshotWriter implements SnapshotExport {
     private final long appliedIndex;
     private final byte[] header;
 
-    private long nextPosition = ScanOrder.START;
+    private final Map<Key, StoredDocument> lostDocuments = new TreeMap<>();
+private long nextPosition = ScanOrder.START;
     private long nextSequence;
     private int tableId;
     private byte[] nextRecordKey = {};
@@ -30,7 +37,7 @@ final class SnapshotWriter implements SnapshotExport {
     private boolean isComplete;
     private boolean isClosed;
 
-    SnapshotWriter(BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot) {
+    SnapshotWriter(BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot, Set<Key> lostKeys) {
         this.storeSnapshot = storeSnapshot;
         this.documents = partition.getDocuments().openSnapshot(storeSnapshot);
         this.mutationLog = partition.getMutationLog().copyOnto(storeSnapshot);
@@ -40,6 +47,7 @@ final class SnapshotWriter implements SnapshotExport {
         this.appliedIndex = partition.getAppliedIndex();
         this.header = partition.getHeader();
         this.nextSequence = mutationLog.getFirstSequence();
+lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
     }
 
     @Override
@@ -59,6 +67,7 @@ final class SnapshotWriter implements SnapshotExport {
         }
         var chunk = new ByteWriter();
         chunk.writeByte(SnapshotFormat.VERSION);
+writeLostDocuments(chunk);
         // A chunk holds at most one page, because a page ends early to bound the time spent waiting for the disk.
         do {
             int remainingBytes = Math.max(1, targetBytes - chunk.getSize());
@@ -84,7 +93,28 @@ final class SnapshotWriter implements SnapshotExport {
         }
     }
 
-    private void writeDocuments(ByteWriter chunk, int maxBytes) {
+    private void excludeIfDamaged(DocumentTable table, Key key) {
+for (StoredDocument document : table.inspectPosition(ScanOrder.getPosition(key))) {
+if (document.isDamaged() && document.fingerprint() == table.computeFingerprint(key)) {
+lostDocuments.put(key, document);
+documents.excludeDocument(document.fingerprint());
+}
+}
+}
+
+private void writeLostDocuments(ByteWriter chunk) {
+lostDocuments.forEach((key, document) -> {
+beginItem(chunk, SnapshotFormat.LOST_DOCUMENT);
+key.writeTo(chunk);
+chunk.writeBoolean(document.metadata() != null);
+if (document.metadata() != null) {
+document.metadata().writeTo(chunk);
+}
+});
+lostDocuments.clear();
+}
+
+private void writeDocuments(ByteWriter chunk, int maxBytes) {
         DocumentPage page = documents.scanDocuments(nextPosition, Integer.MAX_VALUE, maxBytes);
         for (Document document : page.documents()) {
             beginItem(chunk, SnapshotFormat.DOCUMENT);

@@ -135,6 +135,11 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
+public void putDamagedRecord(Key key) {
+backing.putDamagedRecord(key);
+}
+
+@Override
     public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
         writeBack(dirtyMask);
         return backing.openSnapshot(storeSnapshot);

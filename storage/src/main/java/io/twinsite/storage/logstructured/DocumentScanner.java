@@ -1,5 +1,7 @@
 package io.twinsite.storage.logstructured;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.PageBuilder;
@@ -21,7 +23,8 @@ final class DocumentScanner {
     private final IndexView index;
     private final DocumentReader reader;
     private final Prefetcher prefetcher;
-    private long readaheadStartPosition;
+    private final Set<Long> excludedFingerprints = new HashSet<>();
+private long readaheadStartPosition;
     private long readaheadEndPosition;
 
     DocumentScanner(IndexView index, DocumentReader reader, Prefetcher prefetcher) {
@@ -30,12 +33,19 @@ final class DocumentScanner {
         this.prefetcher = prefetcher;
     }
 
-    DocumentPage scanPage(long fromPosition, PageBuilder page, boolean includesContent) {
+    void excludeDocument(long fingerprint) {
+excludedFingerprints.add(fingerprint);
+}
+
+DocumentPage scanPage(long fromPosition, PageBuilder page, boolean includesContent) {
         int coldReadCount = 0;
         List<IndexEntry> entries = index.listEntries(fromPosition, ENTRIES_PER_STEP);
         while (!entries.isEmpty()) {
             for (IndexEntry entry : entries) {
-                if (page.isFullBefore(entry.position())) {
+                if (!excludedFingerprints.isEmpty() && excludedFingerprints.contains(entry.fingerprint())) {
+continue;
+}
+if (page.isFullBefore(entry.position())) {
                     if (coldReadCount > 0 || wasReadAhead(entry)) {
                         readAhead(entry.position(), includesContent);
                     }

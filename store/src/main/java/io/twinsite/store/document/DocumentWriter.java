@@ -44,7 +44,7 @@ public final class DocumentWriter {
     }
 
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
-    public DocumentMetadata writeLocal(
+    DocumentMetadata writeLocal(
             Key key, DocumentMetadata current, Version version, @Nullable Content content, Attributes localAttributes) {
         var document =
                 createDocument(key, current, version, current.vector().withVersion(version), content, localAttributes);

@@ -1,5 +1,12 @@
 package io.twinsite.store.repair;
 
+import io.twinsite.store.state.Effect;
+import io.twinsite.model.Attributes;
+import io.twinsite.model.VersionVector;
+import io.twinsite.model.Version;
+import io.twinsite.store.api.Condition;
+import io.twinsite.store.api.Update;
+import io.twinsite.store.document.PartitionClock;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedDocumentException;
@@ -27,7 +34,9 @@ public final class DamageGuard {
     private final LeaderState state;
     private final DocumentWriter documents;
     private final MergeState merge;
-    private final ReplicaRecords records;
+    private final PartitionClock clock;
+private final ReplicaRecords records;
+private final BiConsumer<Request, Consumer<Response>> submitter;
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
 
     private record Waiter(Request request, Consumer<Response> callback) {}
@@ -36,13 +45,14 @@ public final class DamageGuard {
     public DamageGuard(
             LeaderState state,
             DocumentWriter documents,
-            MergeState merge,
-            ReplicaRecords records,
+            MergeState merge, PartitionClock clock, ReplicaRecords records,
             BiConsumer<Request, Consumer<Response>> submitter) {
         this.state = state;
         this.documents = documents;
         this.merge = merge;
-        this.records = records;
+        this.clock = clock;
+this.records = records;
+this.submitter = submitter;
         records.setOutcomeListener(position -> releaseWaiters(position, submitter));
     }
 
@@ -50,7 +60,12 @@ public final class DamageGuard {
     public void holdRequest(Request request, Consumer<Response> callback) {
         long position = ScanOrder.getPosition(request.key());
         if (records.isLost(position)) {
-            callback.accept(createFailure(request.key()));
+if (replacesDocument(request)) {
+replaceLostMetadata(request.key());
+submitter.accept(request, callback);
+} else {
+callback.accept(createFailure(request.key()));
+}
             return;
         }
         var waiters = waitersByPosition.computeIfAbsent(position, _ -> new ArrayList<>());
@@ -66,7 +81,16 @@ public final class DamageGuard {
         }
     }
 
-    /** Returns the answer to a request that cannot wait for the repair of {@code key}. */
+    /** Deletes the document if it is lost. */
+public void acceptLoss(Key key, Consumer<Response> callback) {
+if (isLost(key) && isDamaged(key)) {
+submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
+} else {
+callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));
+}
+}
+
+/** Returns the answer to a request that cannot wait for the repair of {@code key}. */
     public Response.Failure createFailure(Key key) {
         records.nameKey(key);
         return isLost(key)
@@ -75,7 +99,7 @@ public final class DamageGuard {
                 : new Response.Failure(ErrorCode.OVERLOADED, "the document is being repaired; retry later: key=" + key);
     }
 
-    public boolean isLost(Key key) {
+    private boolean isLost(Key key) {
         return records.isLost(ScanOrder.getPosition(key));
     }
 
@@ -110,7 +134,29 @@ public final class DamageGuard {
         }
     }
 
-    private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
+    private boolean isDamaged(Key key) {
+try {
+var _ = state.getContent(key);
+return false;
+} catch (DamagedDocumentException _) {
+return true;
+}
+}
+
+private static boolean replacesDocument(Request request) {
+return request instanceof Request.Write write && write.condition().kind() == Condition.Kind.NONE && !(write.update() instanceof Update.Edit);
+}
+
+// The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its
+// queued writes a recorded loser.
+private void replaceLostMetadata(Key key) {
+long floor = Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
+var version = new Version(Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
+var metadata = new DocumentMetadata(version, VersionVector.EMPTY.withVersion(version), false, version.timestamp(), 0, Attributes.EMPTY);
+state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
+}
+
+private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
         var waiters = waitersByPosition.remove(position);
         if (waiters != null) {
             state.getContext().getAdmission().addActiveRequests(-waiters.size());

@@ -1,5 +1,8 @@
 package io.twinsite.store.repair;
 
+import io.twinsite.storage.CorruptionException;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -47,7 +50,12 @@ public final class ReplicaRecords {
         return repairByPosition.computeIfAbsent(position, _ -> new RecordRepair(this, state.getStorage(), position));
     }
 
-    public MetadataCopy readMetadataCopy(long position) {
+    /** Returns the lost documents of which no replica has a copy that a snapshot could overwrite. */
+public Set<Key> listKeysLostAtSite() {
+return repairByPosition.values().stream().filter(RecordRepair::isLostAtSite).map(RecordRepair::getKey).filter(Objects::nonNull).collect(Collectors.toSet());
+}
+
+public MetadataCopy readMetadataCopy(long position) {
         var metadataByKey = new TreeMap<Key, DocumentMetadata>();
         for (StoredDocument document : documents.inspectPosition(position)) {
             if (document.key() != null && document.metadata() != null) {
@@ -57,24 +65,40 @@ public final class ReplicaRecords {
         return new MetadataCopy(getRecoveryEpoch(), getTrustedIndex(), metadataByKey);
     }
 
-    /** Returns the content of exactly {@code version} with a raw body, or null if this replica has no intact copy. */
-    public @Nullable Content readContentCopy(Key key, Version version) {
-        // An unfinished snapshot import may hold documents without their dictionaries.
-        if (state.getStorage().getAppliedIndex() == 0) {
-            return null;
-        }
+/**
+ * Returns the content of exactly {@code version}, or null if this replica has no intact copy. A replica that waits
+ * for a snapshot supplies its records too.
+ *
+ * @param decodesBody true for the other site, which may lack the body's dictionary
+ */
+public @Nullable Content readContentCopy(Key key, Version version, boolean decodesBody) {
         for (StoredDocument document : documents.inspectPosition(ScanOrder.getPosition(key))) {
             if (Objects.equals(key, document.key())
                     && document.metadata() != null
                     && document.metadata().version().equals(version)
                     && document.content() != null) {
-                return state.getBodyDecoder().decodeContent(document.content());
+                return decodesBody ? decodeIfPossible(document.content()) : document.content();
             }
         }
         return null;
     }
 
-    /** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
+    // A damaged replica or an unfinished snapshot import may hold a document without its dictionary.
+private @Nullable Content decodeIfPossible(Content content) {
+try {
+return state.getBodyDecoder().decodeContent(content);
+} catch (CorruptionException _) {
+return null;
+}
+}
+
+/** Returns the highest timestamp that any other node has reported for the lost document {@code key}, or 0. */
+long getHighestCopyTimestamp(Key key) {
+RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
+return repair == null ? 0 : repair.getHighestCopyTimestamp();
+}
+
+/** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
     void setOutcomeListener(LongConsumer listener) {
         outcomeListener = listener;
     }

@@ -1,5 +1,8 @@
 package io.twinsite.store.state;
 
+import io.twinsite.model.ClusterVersion;
+import java.util.Set;
+import io.twinsite.model.Key;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.storage.DamagedDocumentException;
@@ -17,8 +20,9 @@ public final class Snapshots {
         this.storage = state.getStorage();
     }
 
-    public SnapshotExport exportSnapshot() {
-        var export = storage.openExport();
+    public SnapshotExport exportSnapshot(Set<Key> lostKeys) {
+boolean canSendLostKeys = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+var export = storage.openExport(canSendLostKeys ? lostKeys : Set.of());
         return new SnapshotExport() {
             @Override
             public byte @Nullable [] readChunk(int targetBytes) {
