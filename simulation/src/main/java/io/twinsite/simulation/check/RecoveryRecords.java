@@ -8,6 +8,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.ChangeCursor;
 import io.twinsite.store.api.ChangePage;
@@ -49,7 +50,7 @@ final class RecoveryRecords implements Invariant {
         }
         try {
             readChanges(replica);
-        } catch (DamagedDocumentException _) {
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
             cluster.getScheduler().addCoverage("feed.damaged_pages", 1);
         }
     }
