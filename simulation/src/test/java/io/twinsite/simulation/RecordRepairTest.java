@@ -1,6 +1,5 @@
 package io.twinsite.simulation;
 
-import java.util.stream.IntStream;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,9 +54,9 @@ class RecordRepairTest {
     void storeDocument() {
         putDocument(EAST, BODY);
         scenario.waitUntilQuiescent();
-compactLog();
-restartEast();
-}
+        compactLog();
+        restartEast();
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {KEY_TEXT, BODY})
@@ -104,42 +104,45 @@ restartEast();
     }
 
     @ParameterizedTest
-@ValueSource(strings = {KEY_TEXT, BODY})
-void rebuildsEmptyDiskBesideLostDocument(String target) {
-scenario.cutLink();
-var emptyNode = listReplicas().getLast().node();
-flipBits(eastNodes, target);
-assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void rebuildsEmptyDiskBesideLostDocument(String target) {
+        scenario.cutLink();
+        var emptyNode = listReplicas().getLast().node();
+        flipBits(eastNodes, target);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
 
-emptyNode.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
-emptyNode.startProcess();
+        emptyNode.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
+        emptyNode.startProcess();
 
-scenario.waitUntil(() -> !findReplica(emptyNode).getRaftStatus().isRecovering() && getStatus(findReplica(emptyNode)).lostDocumentCount() == 1);
+        scenario.waitUntil(() -> !findReplica(emptyNode).getRaftStatus().isRecovering()
+                && getStatus(findReplica(emptyNode)).lostDocumentCount() == 1);
 
-assertThat(findReplica(emptyNode).hasIntactDocuments()).isFalse();
-putDocument(EAST, NEW_BODY);
-scenario.waitUntil(() -> findReplica(emptyNode).hasIntactDocuments());
-assertThat(findReplica(emptyNode).listDocuments()).hasSize(1).isEqualTo(getLeader().listDocuments());
-}
+        assertThat(findReplica(emptyNode).hasIntactDocuments()).isFalse();
+        putDocument(EAST, NEW_BODY);
+        scenario.waitUntil(() -> findReplica(emptyNode).hasIntactDocuments());
+        assertThat(findReplica(emptyNode).listDocuments())
+                .hasSize(1)
+                .isEqualTo(getLeader().listDocuments());
+    }
 
-@Test
-void takesBodyFromReplicaThatWaitsForSnapshot() {
-scenario.cutLink();
-var leader = getLeader();
-var damagedReplica = listReplicas().get(1);
-flipBits(List.of(leader.node(), listReplicas().getLast().node()), BODY);
-damagedReplica.getShard().getRaft().reportDamage(leader.group().partition(), "test");
+    @Test
+    void takesBodyFromReplicaThatWaitsForSnapshot() {
+        scenario.cutLink();
+        var leader = getLeader();
+        var damagedReplica = listReplicas().get(1);
+        flipBits(List.of(leader.node(), listReplicas().getLast().node()), BODY);
+        damagedReplica.getShard().getRaft().reportDamage(leader.group().partition(), "test");
 
-leader.process().setPaused(true);
-scheduler.runFor(Duration.ofMillis(200));
-damagedReplica.node().killProcess();
-damagedReplica.node().startProcess();
-leader.process().setPaused(false);
+        leader.process().setPaused(true);
+        scheduler.runFor(Duration.ofMillis(200));
+        damagedReplica.node().killProcess();
+        damagedReplica.node().startProcess();
+        leader.process().setPaused(false);
 
-assertThat(readBody(EAST)).isEqualTo(BODY);
-}
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
 
-@Test
+    @Test
     void takesBodyFromOtherSiteWhenLinkReturns() {
         var healLink = scenario.cutLink();
         flipBits(eastNodes, BODY);
@@ -169,10 +172,10 @@ assertThat(readBody(EAST)).isEqualTo(BODY);
     }
 
     @ParameterizedTest
-@ValueSource(strings = {KEY_TEXT, BODY})
-void writeReplacesLostDocument(String target) {
-scenario.cutLink();
-flipBits(eastNodes, target);
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void writeReplacesLostDocument(String target) {
+        scenario.cutLink();
+        flipBits(eastNodes, target);
         assertThat(hasError(scenario.executeRequest(EAST, new Request.Lock(KEY, 1000)), ErrorCode.DATA_LOST))
                 .isTrue();
 
@@ -237,18 +240,24 @@ flipBits(eastNodes, target);
     }
 
     /** Fills the WAL from another partition, so that no replica can get the document from the log. */
-private void compactLog() {
-var filler = IntStream.range(0, 100).mapToObj(index -> Key.of("filler-" + index)).filter(key -> !cluster.getGroup(EAST, key).equals(cluster.getGroup(EAST, KEY))).findFirst().orElseThrow();
-scenario.waitUntil(() -> {
-byte[] body = new byte[16 << 10];
-scheduler.getRandom().nextBytes(body);
-scenario.executeRequest(EAST, new Request.Write(filler, new Update.Put(0, body), Condition.NONE));
-return listReplicas().stream().map(Replica::getRaftStatus).allMatch(status -> status.firstIndex() > status.lastIndex());
-});
-scenario.waitUntilQuiescent();
-}
+    private void compactLog() {
+        var filler = IntStream.range(0, 100)
+                .mapToObj(index -> Key.of("filler-" + index))
+                .filter(key -> !cluster.getGroup(EAST, key).equals(cluster.getGroup(EAST, KEY)))
+                .findFirst()
+                .orElseThrow();
+        scenario.waitUntil(() -> {
+            byte[] body = new byte[16 << 10];
+            scheduler.getRandom().nextBytes(body);
+            scenario.executeRequest(EAST, new Request.Write(filler, new Update.Put(0, body), Condition.NONE));
+            return listReplicas().stream()
+                    .map(Replica::getRaftStatus)
+                    .allMatch(status -> status.firstIndex() > status.lastIndex());
+        });
+        scenario.waitUntilQuiescent();
+    }
 
-/** Moves the documents out of memory, and lets the scrub's first pass end. */
+    /** Moves the documents out of memory, and lets the scrub's first pass end. */
     private void restartEast() {
         scheduler.runFor(SETTLING_DURATION);
         eastNodes.forEach(SimulatedNode::cutPower);

@@ -1,7 +1,8 @@
 package io.twinsite.storage;
 
-import java.util.Set;
 import io.twinsite.model.Key;
+import java.util.Set;
+
 /**
  * The applied state of one replica. Only the owning shard's thread may use it and the objects that it returns.
  *
@@ -39,11 +40,11 @@ public interface PartitionStorage {
 
     /** Captures the whole partition as of the applied index. Call it between log entries. */
     default SnapshotExport openExport() {
-return openExport(Set.of());
-}
+        return openExport(Set.of());
+    }
 
-/** Like {@link #openExport()}, but a damaged document of {@code lostKeys} arrives damaged instead of ending the export. */
-SnapshotExport openExport(Set<Key> lostKeys);
+    /** Like {@link #openExport()}, but a damaged document of {@code lostKeys} arrives damaged instead of ending the export. */
+    SnapshotExport openExport(Set<Key> lostKeys);
 
     /** Clears the partition and starts filling it from a snapshot. An unfinished import needs no cleanup. */
     SnapshotImport beginImport();

@@ -26,7 +26,6 @@ import io.twinsite.store.recovery.MergeState;
 import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.recovery.StreamIdentity;
 import io.twinsite.store.repair.DamageGuard;
-
 import io.twinsite.store.repair.ReplicaRecords;
 import io.twinsite.store.replication.InboundStream;
 import io.twinsite.store.replication.MutationResolver;
@@ -60,7 +59,7 @@ final class PartitionLeader {
     private final MergeState merge;
     private final StaleReadGuard staleReadGuard;
     private final DamageGuard damageGuard;
-    
+
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
     private final InboundStream inboundStream;
@@ -82,7 +81,7 @@ final class PartitionLeader {
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(new LockServices(
                 state, replies, clock, documents, localWriter, damageGuard, resolver::resolveMutation));
-        
+
         conflictPurger = new ConflictPurger(state, replies);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);

@@ -1,15 +1,10 @@
 package io.twinsite.distribution.replication;
 
-import io.twinsite.distribution.fixture.SegmentFiles;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.distribution.fixture.SegmentFiles;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,8 +24,8 @@ class RecordDamageIT {
     void keepsUnshippedWritesWithFlippedBitsOnEveryNode() {
         CLUSTER.runTwinsite("link", "cut").assertSuccess();
         IntStream.range(0, DOCUMENT_COUNT).forEach(index -> CLUSTER.putDocument("east", getKey(index), getBody(index)));
-var segments = new SegmentFiles(CLUSTER);
-segments.waitForFlush("east", NODES);
+        var segments = new SegmentFiles(CLUSTER);
+        segments.waitForFlush("east", NODES);
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < DOCUMENT_COUNT; index++) {
             segments.flipBit(NODES.get(index % NODES.size()), index % 2 == 0 ? getKey(index) : getBody(index));

@@ -16,7 +16,6 @@ import io.twinsite.node.repair.RepairMessage.Payload;
 import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
-import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.repair.ReplicaRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -122,7 +121,7 @@ public final class RecordRepairer {
         ReplicaRecords records = recordsByPartition.get(message.partition());
         CopySearch search = searches.get(new RecordId(message.partition(), message.position()));
         boolean isSameSite = sender.site() == self.site();
-if (records == null) {
+        if (records == null) {
             return;
         }
         switch (message.payload()) {
@@ -133,19 +132,25 @@ if (records == null) {
                         new MetadataReply(
                                 getGroupStatus(message.partition()).historyId(),
                                 records.readMetadataCopy(message.position())));
-            case ContentRequest(Key key, Version version) -> sendReply(sender, message, new ContentReply(key, version, records.readContentCopy(key, version, !isSameSite)));
+            case ContentRequest(Key key, Version version) ->
+                sendReply(
+                        sender,
+                        message,
+                        new ContentReply(key, version, records.readContentCopy(key, version, !isSameSite)));
             case MetadataReply reply
             when search != null -> {
                 search.repair.offerMetadata(
                         reply.copy(),
-                        isSameSite && reply.historyId()
+                        isSameSite
+                                && reply.historyId()
                                         == getGroupStatus(search.partition).historyId());
                 handleReply(search, sender);
             }
             case ContentReply reply
             when search != null -> {
                 // A restored site can issue a version again, so its own replicas get time to answer first.
-if (reply.content() != null && (isSameSite || haveAllReplicasAnswered(search) || search.repair.isLost())) {
+                if (reply.content() != null
+                        && (isSameSite || haveAllReplicasAnswered(search) || search.repair.isLost())) {
                     search.repair.offerContent(reply.key(), reply.version(), reply.content());
                     lastSupplier = sender;
                 }
@@ -237,15 +242,15 @@ if (reply.content() != null && (isSameSite || haveAllReplicasAnswered(search) ||
         runningSearches.remove(search);
         pausedSearches.add(search);
         if (search.isOverdue(nowNanos)) {
-search.repair.markLost(haveAllReplicasAnswered(search));
+            search.repair.markLost(haveAllReplicasAnswered(search));
         }
     }
 
     private boolean haveAllReplicasAnswered(CopySearch search) {
-return search.getSilentNodes().stream().noneMatch(node -> node.site() == self.site());
-}
+        return search.getSilentNodes().stream().noneMatch(node -> node.site() == self.site());
+    }
 
-private List<NodeId> listSources(int partition) {
+    private List<NodeId> listSources(int partition) {
         var sources = new ArrayList<NodeId>();
         for (int member : getGroupStatus(partition).membership().getMembers()) {
             var node = new NodeId(self.site(), member);

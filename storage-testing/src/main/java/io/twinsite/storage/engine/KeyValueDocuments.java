@@ -95,11 +95,11 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     }
 
     @Override
-public void putDamagedRecord(Key key) {
-throw new UnsupportedOperationException("this backend has no damaged records: key=" + key);
-}
+    public void putDamagedRecord(Key key) {
+        throw new UnsupportedOperationException("this backend has no damaged records: key=" + key);
+    }
 
-@Override
+    @Override
     public DocumentBackend.DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
         var copy = new KeyValueDocuments(metadataTable.copyOnto(storeSnapshot), contentTable.copyOnto(storeSnapshot));
         return copy::scanDocuments;

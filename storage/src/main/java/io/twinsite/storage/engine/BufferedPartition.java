@@ -1,9 +1,8 @@
 package io.twinsite.storage.engine;
 
-import java.util.Set;
-import io.twinsite.model.Key;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotExport;
@@ -13,6 +12,7 @@ import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a partition's components, and flushes them together with its applied index and header. */
@@ -108,7 +108,7 @@ final class BufferedPartition implements PartitionStorage {
 
     @Override
     public SnapshotExport openExport(Set<Key> lostKeys) {
-return new SnapshotWriter(this, store.openSnapshot(partition), lostKeys);
+        return new SnapshotWriter(this, store.openSnapshot(partition), lostKeys);
     }
 
     @Override

@@ -32,8 +32,8 @@ public interface DocumentBackend {
         /** Captures the documents, given a snapshot of the store that was just taken. */
         DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot);
 
-/** Makes {@code key}, which must be absent, exist with a record that reads as damaged. */
-void putDamagedRecord(Key key);
+        /** Makes {@code key}, which must be absent, exist with a record that reads as damaged. */
+        void putDamagedRecord(Key key);
     }
 
     /** A point-in-time view of one partition's documents. */
@@ -42,9 +42,9 @@ void putDamagedRecord(Key key);
         DocumentPage scanDocuments(long position, int maxCount, int maxBytes);
 
         /** Omits the document with {@code fingerprint}, which is damaged, from the scans. */
-default void excludeDocument(long fingerprint) {}
+        default void excludeDocument(long fingerprint) {}
 
-@Override
+        @Override
         default void close() {}
     }
 }

@@ -12,8 +12,8 @@ final class SnapshotFormat {
 
     /** Item count, last mutation sequence, applied index and header. */
     static final int TRAILER = 4;
-/** From cluster version 2: the key of a lost document, whether its metadata is known, and that metadata. */
-static final int LOST_DOCUMENT = 5;
+    /** From cluster version 2: the key of a lost document, whether its metadata is known, and that metadata. */
+    static final int LOST_DOCUMENT = 5;
 
     private SnapshotFormat() {}
 }

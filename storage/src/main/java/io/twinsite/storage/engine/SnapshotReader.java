@@ -1,9 +1,9 @@
 package io.twinsite.storage.engine;
 
-import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.Key;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.PartitionStorage;
@@ -36,7 +36,7 @@ final class SnapshotReader implements SnapshotImport {
             switch (tag) {
                 case SnapshotFormat.DOCUMENT -> partition.getDocuments().putDocument(Document.readFrom(reader));
                 case SnapshotFormat.LOST_DOCUMENT -> readLostDocument(reader);
-case SnapshotFormat.MUTATION -> readMutation(reader);
+                case SnapshotFormat.MUTATION -> readMutation(reader);
                 case SnapshotFormat.RECORD -> readRecord(reader);
                 case SnapshotFormat.TRAILER -> readTrailer(reader);
                 default -> throw new MalformedDataException("unknown snapshot item: tag=" + tag);
@@ -54,14 +54,14 @@ case SnapshotFormat.MUTATION -> readMutation(reader);
     }
 
     private void readLostDocument(ByteReader reader) {
-Key key = Key.readFrom(reader);
-partition.getDocuments().putDamagedRecord(key);
-if (reader.readBoolean()) {
-partition.getDocuments().putMetadata(key, DocumentMetadata.readFrom(reader));
-}
-}
+        Key key = Key.readFrom(reader);
+        partition.getDocuments().putDamagedRecord(key);
+        if (reader.readBoolean()) {
+            partition.getDocuments().putMetadata(key, DocumentMetadata.readFrom(reader));
+        }
+    }
 
-private void readMutation(ByteReader reader) {
+    private void readMutation(ByteReader reader) {
         Mutation mutation = Mutation.readFrom(reader);
         continueLogAt(mutation.sequence());
         partition.getMutationLog().appendMutation(mutation);

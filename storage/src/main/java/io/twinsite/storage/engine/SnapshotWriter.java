@@ -1,22 +1,22 @@
 package io.twinsite.storage.engine;
 
-import io.twinsite.storage.DocumentTable;
-import io.twinsite.storage.StoredDocument;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Set;
-import io.twinsite.model.Key;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
+import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.SnapshotExport;
+import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Encodes a point-in-time view of a partition: documents, then mutations, then each table, then the trailer. */
@@ -29,7 +29,7 @@ final class SnapshotWriter implements SnapshotExport {
     private final byte[] header;
 
     private final Map<Key, StoredDocument> lostDocuments = new TreeMap<>();
-private long nextPosition = ScanOrder.START;
+    private long nextPosition = ScanOrder.START;
     private long nextSequence;
     private int tableId;
     private byte[] nextRecordKey = {};
@@ -47,7 +47,7 @@ private long nextPosition = ScanOrder.START;
         this.appliedIndex = partition.getAppliedIndex();
         this.header = partition.getHeader();
         this.nextSequence = mutationLog.getFirstSequence();
-lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
+        lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
     }
 
     @Override
@@ -67,7 +67,7 @@ lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
         }
         var chunk = new ByteWriter();
         chunk.writeByte(SnapshotFormat.VERSION);
-writeLostDocuments(chunk);
+        writeLostDocuments(chunk);
         // A chunk holds at most one page, because a page ends early to bound the time spent waiting for the disk.
         do {
             int remainingBytes = Math.max(1, targetBytes - chunk.getSize());
@@ -94,27 +94,27 @@ writeLostDocuments(chunk);
     }
 
     private void excludeIfDamaged(DocumentTable table, Key key) {
-for (StoredDocument document : table.inspectPosition(ScanOrder.getPosition(key))) {
-if (document.isDamaged() && document.fingerprint() == table.computeFingerprint(key)) {
-lostDocuments.put(key, document);
-documents.excludeDocument(document.fingerprint());
-}
-}
-}
+        for (StoredDocument document : table.inspectPosition(ScanOrder.getPosition(key))) {
+            if (document.isDamaged() && document.fingerprint() == table.computeFingerprint(key)) {
+                lostDocuments.put(key, document);
+                documents.excludeDocument(document.fingerprint());
+            }
+        }
+    }
 
-private void writeLostDocuments(ByteWriter chunk) {
-lostDocuments.forEach((key, document) -> {
-beginItem(chunk, SnapshotFormat.LOST_DOCUMENT);
-key.writeTo(chunk);
-chunk.writeBoolean(document.metadata() != null);
-if (document.metadata() != null) {
-document.metadata().writeTo(chunk);
-}
-});
-lostDocuments.clear();
-}
+    private void writeLostDocuments(ByteWriter chunk) {
+        lostDocuments.forEach((key, document) -> {
+            beginItem(chunk, SnapshotFormat.LOST_DOCUMENT);
+            key.writeTo(chunk);
+            chunk.writeBoolean(document.metadata() != null);
+            if (document.metadata() != null) {
+                document.metadata().writeTo(chunk);
+            }
+        });
+        lostDocuments.clear();
+    }
 
-private void writeDocuments(ByteWriter chunk, int maxBytes) {
+    private void writeDocuments(ByteWriter chunk, int maxBytes) {
         DocumentPage page = documents.scanDocuments(nextPosition, Integer.MAX_VALUE, maxBytes);
         for (Document document : page.documents()) {
             beginItem(chunk, SnapshotFormat.DOCUMENT);

@@ -135,11 +135,11 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
-public void putDamagedRecord(Key key) {
-backing.putDamagedRecord(key);
-}
+    public void putDamagedRecord(Key key) {
+        backing.putDamagedRecord(key);
+    }
 
-@Override
+    @Override
     public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
         writeBack(dirtyMask);
         return backing.openSnapshot(storeSnapshot);

@@ -1,7 +1,5 @@
 package io.twinsite.storage.logstructured;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.PageBuilder;
@@ -9,7 +7,9 @@ import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexView;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.Prefetcher;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reads pages of documents. Scan order is random on disk, so a page ends early once it has waited for a few reads, and
@@ -24,7 +24,7 @@ final class DocumentScanner {
     private final DocumentReader reader;
     private final Prefetcher prefetcher;
     private final Set<Long> excludedFingerprints = new HashSet<>();
-private long readaheadStartPosition;
+    private long readaheadStartPosition;
     private long readaheadEndPosition;
 
     DocumentScanner(IndexView index, DocumentReader reader, Prefetcher prefetcher) {
@@ -34,18 +34,18 @@ private long readaheadStartPosition;
     }
 
     void excludeDocument(long fingerprint) {
-excludedFingerprints.add(fingerprint);
-}
+        excludedFingerprints.add(fingerprint);
+    }
 
-DocumentPage scanPage(long fromPosition, PageBuilder page, boolean includesContent) {
+    DocumentPage scanPage(long fromPosition, PageBuilder page, boolean includesContent) {
         int coldReadCount = 0;
         List<IndexEntry> entries = index.listEntries(fromPosition, ENTRIES_PER_STEP);
         while (!entries.isEmpty()) {
             for (IndexEntry entry : entries) {
                 if (!excludedFingerprints.isEmpty() && excludedFingerprints.contains(entry.fingerprint())) {
-continue;
-}
-if (page.isFullBefore(entry.position())) {
+                    continue;
+                }
+                if (page.isFullBefore(entry.position())) {
                     if (coldReadCount > 0 || wasReadAhead(entry)) {
                         readAhead(entry.position(), includesContent);
                     }

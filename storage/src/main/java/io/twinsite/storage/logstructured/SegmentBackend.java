@@ -1,6 +1,7 @@
 package io.twinsite.storage.logstructured;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -163,18 +164,18 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
-public void putDamagedRecord(Key key) {
-MemorySegment head = codec.encodeHead(partition, key, DocumentMetadata.ABSENT, Content.EMPTY);
-// The record starts with its checksum.
-head.set(JAVA_BYTE, 0, (byte) ~head.get(JAVA_BYTE, 0));
-unflushedBytes.addBytes(head.byteSize());
-long location = appender.appendRecord(head, Content.EMPTY.body());
-setLocations(key, location, location);
-shared.indexes().get(partition).getDamagedPositions().addPosition(ScanOrder.getPosition(key));
-}
+        public void putDamagedRecord(Key key) {
+            MemorySegment head = codec.encodeHead(partition, key, DocumentMetadata.ABSENT, Content.EMPTY);
+            // The record starts with its checksum.
+            head.set(JAVA_BYTE, 0, (byte) ~head.get(JAVA_BYTE, 0));
+            unflushedBytes.addBytes(head.byteSize());
+            long location = appender.appendRecord(head, Content.EMPTY.body());
+            setLocations(key, location, location);
+            shared.indexes().get(partition).getDamagedPositions().addPosition(ScanOrder.getPosition(key));
+        }
 
-@Override
-public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
+        @Override
+        public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
             return new SegmentSnapshot(getIndex(), reader);
         }
 
@@ -227,11 +228,11 @@ public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
         }
 
         @Override
-public void excludeDocument(long fingerprint) {
-scanner.excludeDocument(fingerprint);
-}
+        public void excludeDocument(long fingerprint) {
+            scanner.excludeDocument(fingerprint);
+        }
 
-@Override
+        @Override
         public void close() {
             indexSnapshot.close();
             shared.epochs().unpinEpoch(epoch);

@@ -1,23 +1,23 @@
 package io.twinsite.store.repair;
 
-import io.twinsite.store.state.Effect;
 import io.twinsite.model.Attributes;
-import io.twinsite.model.VersionVector;
-import io.twinsite.model.Version;
-import io.twinsite.store.api.Condition;
-import io.twinsite.store.api.Update;
-import io.twinsite.store.document.PartitionClock;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
 import io.twinsite.store.document.DocumentWriter;
+import io.twinsite.store.document.PartitionClock;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.recovery.MergeState;
+import io.twinsite.store.state.Effect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,8 +35,8 @@ public final class DamageGuard {
     private final DocumentWriter documents;
     private final MergeState merge;
     private final PartitionClock clock;
-private final ReplicaRecords records;
-private final BiConsumer<Request, Consumer<Response>> submitter;
+    private final ReplicaRecords records;
+    private final BiConsumer<Request, Consumer<Response>> submitter;
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
 
     private record Waiter(Request request, Consumer<Response> callback) {}
@@ -45,14 +45,16 @@ private final BiConsumer<Request, Consumer<Response>> submitter;
     public DamageGuard(
             LeaderState state,
             DocumentWriter documents,
-            MergeState merge, PartitionClock clock, ReplicaRecords records,
+            MergeState merge,
+            PartitionClock clock,
+            ReplicaRecords records,
             BiConsumer<Request, Consumer<Response>> submitter) {
         this.state = state;
         this.documents = documents;
         this.merge = merge;
         this.clock = clock;
-this.records = records;
-this.submitter = submitter;
+        this.records = records;
+        this.submitter = submitter;
         records.setOutcomeListener(position -> releaseWaiters(position, submitter));
     }
 
@@ -60,12 +62,12 @@ this.submitter = submitter;
     public void holdRequest(Request request, Consumer<Response> callback) {
         long position = ScanOrder.getPosition(request.key());
         if (records.isLost(position)) {
-if (replacesDocument(request)) {
-replaceLostMetadata(request.key());
-submitter.accept(request, callback);
-} else {
-callback.accept(createFailure(request.key()));
-}
+            if (replacesDocument(request)) {
+                replaceLostMetadata(request.key());
+                submitter.accept(request, callback);
+            } else {
+                callback.accept(createFailure(request.key()));
+            }
             return;
         }
         var waiters = waitersByPosition.computeIfAbsent(position, _ -> new ArrayList<>());
@@ -82,15 +84,15 @@ callback.accept(createFailure(request.key()));
     }
 
     /** Deletes the document if it is lost. */
-public void acceptLoss(Key key, Consumer<Response> callback) {
-if (isLost(key) && isDamaged(key)) {
-submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
-} else {
-callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));
-}
-}
+    public void acceptLoss(Key key, Consumer<Response> callback) {
+        if (isLost(key) && isDamaged(key)) {
+            submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
+        } else {
+            callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));
+        }
+    }
 
-/** Returns the answer to a request that cannot wait for the repair of {@code key}. */
+    /** Returns the answer to a request that cannot wait for the repair of {@code key}. */
     public Response.Failure createFailure(Key key) {
         records.nameKey(key);
         return isLost(key)
@@ -135,28 +137,33 @@ callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not los
     }
 
     private boolean isDamaged(Key key) {
-try {
-var _ = state.getContent(key);
-return false;
-} catch (DamagedDocumentException _) {
-return true;
-}
-}
+        try {
+            var _ = state.getContent(key);
+            return false;
+        } catch (DamagedDocumentException _) {
+            return true;
+        }
+    }
 
-private static boolean replacesDocument(Request request) {
-return request instanceof Request.Write write && write.condition().kind() == Condition.Kind.NONE && !(write.update() instanceof Update.Edit);
-}
+    private static boolean replacesDocument(Request request) {
+        return request instanceof Request.Write write
+                && write.condition().kind() == Condition.Kind.NONE
+                && !(write.update() instanceof Update.Edit);
+    }
 
-// The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its
-// queued writes a recorded loser.
-private void replaceLostMetadata(Key key) {
-long floor = Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
-var version = new Version(Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
-var metadata = new DocumentMetadata(version, VersionVector.EMPTY.withVersion(version), false, version.timestamp(), 0, Attributes.EMPTY);
-state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
-}
+    // The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its
+    // queued writes a recorded loser.
+    private void replaceLostMetadata(Key key) {
+        long floor =
+                Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
+        var version = new Version(
+                Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
+        var metadata = new DocumentMetadata(
+                version, VersionVector.EMPTY.withVersion(version), false, version.timestamp(), 0, Attributes.EMPTY);
+        state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
+    }
 
-private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
+    private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
         var waiters = waitersByPosition.remove(position);
         if (waiters != null) {
             state.getContext().getAdmission().addActiveRequests(-waiters.size());

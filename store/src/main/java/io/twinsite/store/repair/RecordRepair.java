@@ -31,8 +31,8 @@ public final class RecordRepair {
 
     private @Nullable Key key;
     private boolean isLost;
-private boolean isLostAtSite;
-private long highestCopyTimestamp;
+    private boolean isLostAtSite;
+    private long highestCopyTimestamp;
     private boolean hasStoredCopy;
 
     RecordRepair(ReplicaRecords records, PartitionStorage storage, long position) {
@@ -77,29 +77,32 @@ private long highestCopyTimestamp;
         return isLost;
     }
 
-/**
- * Fails the requests for the document from now on, instead of delaying them. The repair may still succeed.
- *
- * @param haveAllReplicasAnswered whether every other replica of this site answered the last round
- */
-public void markLost(boolean haveAllReplicasAnswered) {
-isLost = true;
-isLostAtSite = haveAllReplicasAnswered;
-records.onDocumentLost(position);
-}
+    /**
+     * Fails the requests for the document from now on, instead of delaying them. The repair may still succeed.
+     *
+     * @param haveAllReplicasAnswered whether every other replica of this site answered the last round
+     */
+    public void markLost(boolean haveAllReplicasAnswered) {
+        isLost = true;
+        isLostAtSite = haveAllReplicasAnswered;
+        records.onDocumentLost(position);
+    }
 
-long getHighestCopyTimestamp() {
-return highestCopyTimestamp;
-}
+    long getHighestCopyTimestamp() {
+        return highestCopyTimestamp;
+    }
 
-boolean isLostAtSite() {
-return isLostAtSite;
-}
+    boolean isLostAtSite() {
+        return isLostAtSite;
+    }
 
     /** Takes a copy for the next {@link #refreshDamage}. One from another history or site can only name the key. */
     public void offerMetadata(MetadataCopy copy, boolean isSameHistory) {
         copy.metadataByKey().keySet().forEach(this::nameKey);
-copy.metadataByKey().values().forEach(metadata -> highestCopyTimestamp = Math.max(highestCopyTimestamp, metadata.version().timestamp()));
+        copy.metadataByKey()
+                .values()
+                .forEach(metadata -> highestCopyTimestamp =
+                        Math.max(highestCopyTimestamp, metadata.version().timestamp()));
         if (isSameHistory
                 && copy.recoveryEpoch() == records.getRecoveryEpoch()
                 && firstIndex > 0

@@ -1,13 +1,11 @@
 package io.twinsite.store.repair;
 
-import io.twinsite.storage.CorruptionException;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
@@ -16,8 +14,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's document records, as the source and the target of repairs. A repair needs no leader and no entry. */
@@ -51,11 +51,15 @@ public final class ReplicaRecords {
     }
 
     /** Returns the lost documents of which no replica has a copy that a snapshot could overwrite. */
-public Set<Key> listKeysLostAtSite() {
-return repairByPosition.values().stream().filter(RecordRepair::isLostAtSite).map(RecordRepair::getKey).filter(Objects::nonNull).collect(Collectors.toSet());
-}
+    public Set<Key> listKeysLostAtSite() {
+        return repairByPosition.values().stream()
+                .filter(RecordRepair::isLostAtSite)
+                .map(RecordRepair::getKey)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
 
-public MetadataCopy readMetadataCopy(long position) {
+    public MetadataCopy readMetadataCopy(long position) {
         var metadataByKey = new TreeMap<Key, DocumentMetadata>();
         for (StoredDocument document : documents.inspectPosition(position)) {
             if (document.key() != null && document.metadata() != null) {
@@ -65,13 +69,13 @@ public MetadataCopy readMetadataCopy(long position) {
         return new MetadataCopy(getRecoveryEpoch(), getTrustedIndex(), metadataByKey);
     }
 
-/**
- * Returns the content of exactly {@code version}, or null if this replica has no intact copy. A replica that waits
- * for a snapshot supplies its records too.
- *
- * @param decodesBody true for the other site, which may lack the body's dictionary
- */
-public @Nullable Content readContentCopy(Key key, Version version, boolean decodesBody) {
+    /**
+     * Returns the content of exactly {@code version}, or null if this replica has no intact copy. A replica that waits
+     * for a snapshot supplies its records too.
+     *
+     * @param decodesBody true for the other site, which may lack the body's dictionary
+     */
+    public @Nullable Content readContentCopy(Key key, Version version, boolean decodesBody) {
         for (StoredDocument document : documents.inspectPosition(ScanOrder.getPosition(key))) {
             if (Objects.equals(key, document.key())
                     && document.metadata() != null
@@ -84,21 +88,21 @@ public @Nullable Content readContentCopy(Key key, Version version, boolean decod
     }
 
     // A damaged replica or an unfinished snapshot import may hold a document without its dictionary.
-private @Nullable Content decodeIfPossible(Content content) {
-try {
-return state.getBodyDecoder().decodeContent(content);
-} catch (CorruptionException _) {
-return null;
-}
-}
+    private @Nullable Content decodeIfPossible(Content content) {
+        try {
+            return state.getBodyDecoder().decodeContent(content);
+        } catch (CorruptionException _) {
+            return null;
+        }
+    }
 
-/** Returns the highest timestamp that any other node has reported for the lost document {@code key}, or 0. */
-long getHighestCopyTimestamp(Key key) {
-RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
-return repair == null ? 0 : repair.getHighestCopyTimestamp();
-}
+    /** Returns the highest timestamp that any other node has reported for the lost document {@code key}, or 0. */
+    long getHighestCopyTimestamp(Key key) {
+        RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
+        return repair == null ? 0 : repair.getHighestCopyTimestamp();
+    }
 
-/** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
+    /** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
     void setOutcomeListener(LongConsumer listener) {
         outcomeListener = listener;
     }

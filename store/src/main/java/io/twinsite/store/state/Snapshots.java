@@ -1,13 +1,13 @@
 package io.twinsite.store.state;
 
 import io.twinsite.model.ClusterVersion;
-import java.util.Set;
 import io.twinsite.model.Key;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.PartitionStorage;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Connects Raft's snapshot transfer to the engine's. All replicated state is in the engine, so nothing is added. */
@@ -21,8 +21,8 @@ public final class Snapshots {
     }
 
     public SnapshotExport exportSnapshot(Set<Key> lostKeys) {
-boolean canSendLostKeys = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-var export = storage.openExport(canSendLostKeys ? lostKeys : Set.of());
+        boolean canSendLostKeys = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+        var export = storage.openExport(canSendLostKeys ? lostKeys : Set.of());
         return new SnapshotExport() {
             @Override
             public byte @Nullable [] readChunk(int targetBytes) {
