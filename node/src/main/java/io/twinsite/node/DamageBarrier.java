@@ -1,6 +1,7 @@
 package io.twinsite.node;
 
 import io.twinsite.raft.MultiRaft;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ShardStorage;
 
@@ -28,6 +29,9 @@ public final class DamageBarrier {
             step.run();
         } catch (DamagedPartitionException damage) {
             reportDamage(damage);
+        } catch (DamagedDocumentException damage) {
+            // The interrupted operation cannot be repeated after the record's repair.
+            raft.reportDamage(damage.getPartition(), String.valueOf(damage.getMessage()));
         }
     }
 

@@ -16,7 +16,6 @@ import io.twinsite.node.repair.RepairMessage.Payload;
 import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
-import io.twinsite.storage.CorruptionException;
 import io.twinsite.store.repair.ReplicaRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,6 +120,7 @@ public final class RecordRepairer {
         var message = RepairMessage.decode(buffer, length);
         ReplicaRecords records = recordsByPartition.get(message.partition());
         CopySearch search = searches.get(new RecordId(message.partition(), message.position()));
+        boolean isSameSite = sender.site() == self.site();
         if (records == null) {
             return;
         }
@@ -132,33 +132,31 @@ public final class RecordRepairer {
                         new MetadataReply(
                                 getGroupStatus(message.partition()).historyId(),
                                 records.readMetadataCopy(message.position())));
-            case ContentRequest(Key key, Version version) -> supplyContent(sender, message, records, key, version);
+            case ContentRequest(Key key, Version version) ->
+                sendReply(
+                        sender,
+                        message,
+                        new ContentReply(key, version, records.readContentCopy(key, version, !isSameSite)));
             case MetadataReply reply
             when search != null -> {
                 search.repair.offerMetadata(
                         reply.copy(),
-                        sender.site() == self.site()
+                        isSameSite
                                 && reply.historyId()
                                         == getGroupStatus(search.partition).historyId());
                 handleReply(search, sender);
             }
             case ContentReply reply
             when search != null -> {
-                if (reply.content() != null) {
+                // A restored site can issue a version again, so its own replicas get time to answer first.
+                if (reply.content() != null
+                        && (isSameSite || haveAllReplicasAnswered(search) || search.repair.isLost())) {
                     search.repair.offerContent(reply.key(), reply.version(), reply.content());
                     lastSupplier = sender;
                 }
                 handleReply(search, sender);
             }
             case MetadataReply _, ContentReply _ -> {}
-        }
-    }
-
-    private void supplyContent(NodeId target, RepairMessage request, ReplicaRecords records, Key key, Version version) {
-        try {
-            sendReply(target, request, new ContentReply(key, version, records.readContentCopy(key, version)));
-        } catch (CorruptionException exception) {
-            raft.reportDamage(request.partition(), String.valueOf(exception.getMessage()));
         }
     }
 
@@ -243,9 +241,13 @@ public final class RecordRepairer {
         }
         runningSearches.remove(search);
         pausedSearches.add(search);
-        if (search.isOverdue(nowNanos) && !search.repair.isLost()) {
-            search.repair.markLost();
+        if (search.isOverdue(nowNanos)) {
+            search.repair.markLost(haveAllReplicasAnswered(search));
         }
+    }
+
+    private boolean haveAllReplicasAnswered(CopySearch search) {
+        return search.getSilentNodes().stream().noneMatch(node -> node.site() == self.site());
     }
 
     private List<NodeId> listSources(int partition) {

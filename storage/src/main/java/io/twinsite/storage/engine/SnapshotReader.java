@@ -2,6 +2,8 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.PartitionStorage;
@@ -33,6 +35,7 @@ final class SnapshotReader implements SnapshotImport {
             int tag = reader.readByte();
             switch (tag) {
                 case SnapshotFormat.DOCUMENT -> partition.getDocuments().putDocument(Document.readFrom(reader));
+                case SnapshotFormat.LOST_DOCUMENT -> readLostDocument(reader);
                 case SnapshotFormat.MUTATION -> readMutation(reader);
                 case SnapshotFormat.RECORD -> readRecord(reader);
                 case SnapshotFormat.TRAILER -> readTrailer(reader);
@@ -48,6 +51,14 @@ final class SnapshotReader implements SnapshotImport {
         }
         partition.installState(appliedIndex, header);
         partition.requestFlush(() -> {});
+    }
+
+    private void readLostDocument(ByteReader reader) {
+        Key key = Key.readFrom(reader);
+        partition.getDocuments().putDamagedRecord(key);
+        if (reader.readBoolean()) {
+            partition.getDocuments().putMetadata(key, DocumentMetadata.readFrom(reader));
+        }
     }
 
     private void readMutation(ByteReader reader) {

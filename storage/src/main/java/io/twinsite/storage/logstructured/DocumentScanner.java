@@ -7,7 +7,9 @@ import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexView;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.Prefetcher;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reads pages of documents. Scan order is random on disk, so a page ends early once it has waited for a few reads, and
@@ -21,6 +23,7 @@ final class DocumentScanner {
     private final IndexView index;
     private final DocumentReader reader;
     private final Prefetcher prefetcher;
+    private final Set<Long> excludedFingerprints = new HashSet<>();
     private long readaheadStartPosition;
     private long readaheadEndPosition;
 
@@ -30,11 +33,18 @@ final class DocumentScanner {
         this.prefetcher = prefetcher;
     }
 
+    void excludeDocument(long fingerprint) {
+        excludedFingerprints.add(fingerprint);
+    }
+
     DocumentPage scanPage(long fromPosition, PageBuilder page, boolean includesContent) {
         int coldReadCount = 0;
         List<IndexEntry> entries = index.listEntries(fromPosition, ENTRIES_PER_STEP);
         while (!entries.isEmpty()) {
             for (IndexEntry entry : entries) {
+                if (!excludedFingerprints.isEmpty() && excludedFingerprints.contains(entry.fingerprint())) {
+                    continue;
+                }
                 if (page.isFullBefore(entry.position())) {
                     if (coldReadCount > 0 || wasReadAhead(entry)) {
                         readAhead(entry.position(), includesContent);

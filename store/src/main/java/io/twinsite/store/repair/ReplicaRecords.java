@@ -5,6 +5,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
@@ -13,8 +14,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's document records, as the source and the target of repairs. A repair needs no leader and no entry. */
@@ -47,6 +50,15 @@ public final class ReplicaRecords {
         return repairByPosition.computeIfAbsent(position, _ -> new RecordRepair(this, state.getStorage(), position));
     }
 
+    /** Returns the lost documents of which no replica has a copy that a snapshot could overwrite. */
+    public Set<Key> listKeysLostAtSite() {
+        return repairByPosition.values().stream()
+                .filter(RecordRepair::isLostAtSite)
+                .map(RecordRepair::getKey)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+
     public MetadataCopy readMetadataCopy(long position) {
         var metadataByKey = new TreeMap<Key, DocumentMetadata>();
         for (StoredDocument document : documents.inspectPosition(position)) {
@@ -57,21 +69,37 @@ public final class ReplicaRecords {
         return new MetadataCopy(getRecoveryEpoch(), getTrustedIndex(), metadataByKey);
     }
 
-    /** Returns the content of exactly {@code version} with a raw body, or null if this replica has no intact copy. */
-    public @Nullable Content readContentCopy(Key key, Version version) {
-        // An unfinished snapshot import may hold documents without their dictionaries.
-        if (state.getStorage().getAppliedIndex() == 0) {
-            return null;
-        }
+    /**
+     * Returns the content of exactly {@code version}, or null if this replica has no intact copy. A replica that waits
+     * for a snapshot supplies its records too.
+     *
+     * @param decodesBody true for the other site, which may lack the body's dictionary
+     */
+    public @Nullable Content readContentCopy(Key key, Version version, boolean decodesBody) {
         for (StoredDocument document : documents.inspectPosition(ScanOrder.getPosition(key))) {
             if (Objects.equals(key, document.key())
                     && document.metadata() != null
                     && document.metadata().version().equals(version)
                     && document.content() != null) {
-                return state.getBodyDecoder().decodeContent(document.content());
+                return decodesBody ? decodeIfPossible(document.content()) : document.content();
             }
         }
         return null;
+    }
+
+    // A damaged replica or an unfinished snapshot import may hold a document without its dictionary.
+    private @Nullable Content decodeIfPossible(Content content) {
+        try {
+            return state.getBodyDecoder().decodeContent(content);
+        } catch (CorruptionException _) {
+            return null;
+        }
+    }
+
+    /** Returns the highest timestamp that any other node has reported for the lost document {@code key}, or 0. */
+    long getHighestCopyTimestamp(Key key) {
+        RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
+        return repair == null ? 0 : repair.getHighestCopyTimestamp();
     }
 
     /** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
