@@ -57,8 +57,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     /** The acknowledged writes that this site's disks have not forgotten. */
     final List<AcknowledgedWrite> survivingWrites = new ArrayList<>();
 
-    final List<ConflictRecord> conflictsBeforeRestores = new ArrayList<>();
-
     long clockOffsetNanos;
     boolean linkStalled;
 
@@ -235,7 +233,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     }
 
     void restoreBackup(Backup backup) {
-        conflictsBeforeRestores.addAll(listConflicts());
         hasGroupRestarted = true;
         startLeadership(backup);
     }

@@ -26,6 +26,9 @@ class RandomizedRecoveryTest {
     private static final int STEP_COUNT = 600;
     private static final int KEY_COUNT = 12;
 
+    /** The conflict records that were the only copy of their loser when a restore erased them. */
+    private final List<ConflictRecord> erasedConflicts = new ArrayList<>();
+
     private PartitionPair pair;
     private int writeCount;
 
@@ -102,10 +105,22 @@ class RandomizedRecoveryTest {
         switch (pair.random.nextInt(8)) {
             case 0 -> host.startRebuild();
             case 1 -> host.forceRecovery();
-            case 2, 3 -> host.restoreBackup(backups.getLast());
-            case 4 -> host.restoreBackup(backups.get(pair.random.nextInt(backups.size())));
+            case 2, 3 -> restoreBackup(host, backups.getLast());
+            case 4 -> restoreBackup(host, backups.get(pair.random.nextInt(backups.size())));
             default -> backups.add(host.createBackup());
         }
+    }
+
+    private void restoreBackup(PartitionHost host, Backup backup) {
+        erasedConflicts.addAll(host.listConflicts());
+        host.restoreBackup(backup);
+        // A loser that a site still holds, or holds again, needs a new record before a merge may drop it.
+        erasedConflicts.removeIf(conflict -> isLoserStored(pair.east, conflict) || isLoserStored(pair.west, conflict));
+    }
+
+    private static boolean isLoserStored(PartitionHost host, ConflictRecord conflict) {
+        var document = host.readDocuments().get(conflict.key().toString());
+        return document != null && document.version().equals(conflict.loserVersion());
     }
 
     // Later writes would repair a divergence, so it has to be looked for during the schedule too.
@@ -139,12 +154,12 @@ class RandomizedRecoveryTest {
                                 && !write.version().isNewerThan(other.version()));
     }
 
-    // A later disaster may erase the record, so the records that any leadership held count.
+    // Rule 10: a merge that cannot tell a write from a purged document's records exactly that version.
     private boolean isRecordedAsLostToPurge(AcknowledgedWrite write) {
-        return Stream.of(pair.east, pair.west)
-                .flatMap(host -> Stream.concat(host.listConflicts().stream(), host.conflictsBeforeRestores.stream()))
+        return Stream.of(pair.east.listConflicts(), pair.west.listConflicts(), erasedConflicts)
+                .flatMap(List::stream)
                 .anyMatch(conflict -> conflict.key().equals(write.key())
-                        && !write.version().isNewerThan(conflict.loserVersion())
+                        && write.version().equals(conflict.loserVersion())
                         && conflict.reason() == ConflictRecord.Reason.RECOVERY
                         && conflict.winnerVersion().equals(Version.NONE));
     }
