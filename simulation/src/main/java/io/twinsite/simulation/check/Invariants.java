@@ -43,8 +43,8 @@ public final class Invariants implements Invariant {
 
     /** Limits the checks to what is still promised after {@code disaster}. */
     public void recordDisaster(Disaster disaster) {
-        history.recordDisaster(disaster);
         recoveryRecords.recordDisaster();
+        history.recordDisaster(disaster);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 /**
  * Rule 10: if a write of an emptied or restored site replaces a document that this site has not held since its latest
  * loss, that document has a conflict record. What the site has held is read from its replicas' change feeds.
+ * No record has the reason {@code recovery} before the first disaster.
  */
 final class RecoveryRecords implements Invariant {
     private final SimulatedCluster cluster;
@@ -37,7 +39,9 @@ final class RecoveryRecords implements Invariant {
         this.history = history;
     }
 
+    /** Must run before the history records the disaster. */
     void recordDisaster() {
+        checkNoRecordBeforeDisaster();
         heldVersions.forEach(
                 (key, versions) -> getVersions(earlierVersions, key).addAll(versions));
         heldVersions.clear();
@@ -57,12 +61,33 @@ final class RecoveryRecords implements Invariant {
 
     @Override
     public void onQuiescence() {
+        checkNoRecordBeforeDisaster();
         if (history.areBothSitesIntact() || history.isLatestDisaster(Disaster.Kind.PARTIAL)) {
             return;
         }
         history.listDocumentIds().stream()
                 .filter(id -> history.isIntact(id.site()))
                 .forEach(this::checkReplacements);
+    }
+
+    private void checkNoRecordBeforeDisaster() {
+        if (history.areBothSitesIntact()) {
+            cluster.getGroups().forEach(group -> cluster.findLeader(group).ifPresent(this::checkNoRecoveryReason));
+        }
+    }
+
+    private void checkNoRecoveryReason(Replica leader) {
+        try {
+            for (ConflictRecord conflict : leader.listConflicts()) {
+                Violation.checkThat(
+                        conflict.reason() != ConflictRecord.Reason.RECOVERY,
+                        "rule 10: a record has the reason recovery although no site went backward",
+                        leader,
+                        conflict);
+            }
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
+            cluster.getScheduler().addCoverage("conflicts.damaged_reads", 1);
+        }
     }
 
     private void readChanges(Replica replica) {
