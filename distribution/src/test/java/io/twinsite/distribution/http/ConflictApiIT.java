@@ -107,6 +107,48 @@ class ConflictApiIT {
     }
 
     @Test
+    void restoreReplacesAnyNumberOfAttributes() {
+        List<String> names = IntStream.range(0, 70).mapToObj(index -> "note" + index).toList();
+        CLUSTER.putDocument("west", "many-attributes", "{}");
+        CLUSTER.waitForDocument("east", "many-attributes", "{}");
+        CLUSTER.getLink().cutLink();
+        names.forEach(name -> east.fetchBytes(
+                ApiRequest.put(ApiPaths.ATTRIBUTE, "many-attributes", name).setBody("1")));
+        names.forEach(name -> west.fetchBytes(
+                ApiRequest.put(ApiPaths.ATTRIBUTE, "many-attributes", "west" + name).setBody("2")));
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+        ConflictJson lastLoser = listConflicts(west, Map.of("key", "many-attributes")).stream()
+                .max(Comparator.comparingLong(conflict -> conflict.loser().version().timestamp()))
+                .orElseThrow();
+
+        east.fetchBytes(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, lastLoser.id()));
+
+        MetadataJson metadata =
+                east.fetchJson(ApiRequest.get(ApiPaths.METADATA, "many-attributes"), MetadataJson.class);
+        assertThat(metadata.attributes()).containsOnlyKeys(names);
+    }
+
+    @Test
+    void restoreKeepsAttributeWithLongestName() {
+        String name = "n".repeat(1024);
+        CLUSTER.putDocument("west", "long-name", "{}");
+        CLUSTER.waitForDocument("east", "long-name", "{}");
+        CLUSTER.getLink().cutLink();
+        east.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "long-name", name).setBody("1"));
+        CLUSTER.putDocument("west", "long-name", "newer");
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+
+        west.fetchBytes(ApiRequest.post(
+                ApiPaths.CONFLICT_RESTORE,
+                listConflicts(west, Map.of("key", "long-name")).getFirst().id()));
+
+        MetadataJson metadata = west.fetchJson(ApiRequest.get(ApiPaths.METADATA, "long-name"), MetadataJson.class);
+        assertThat(metadata.attributes()).containsOnlyKeys(name);
+    }
+
+    @Test
     void purgeIsAuditedDeclaredInExportsAndNeverTurnsLoserIntoApplied() {
         createConflicts(CLUSTER, List.of("export-purged", "export-kept"), "older", "newer");
         long loserTimestamp = listConflicts(west, Map.of("key", "export-purged"))

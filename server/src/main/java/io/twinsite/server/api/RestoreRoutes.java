@@ -128,7 +128,9 @@ final class RestoreRoutes {
         return new Update.Edit(edits, content.body(), false, content.flags());
     }
 
+    // Needless quotes could make the path longer than the one that created the attribute, and exceed the path limit.
     private static String quoteName(String name) {
-        return "`" + name.replace("`", "``") + "`";
+        boolean needsQuotes = name.contains(".") || name.contains("[") || name.contains("`");
+        return needsQuotes ? "`" + name.replace("`", "``") + "`" : name;
     }
 }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the faults of a request that do not depend on the document, so that they are reported before it is accepted. */
 public final class RequestValidator {
-    private static final int MAX_EDIT_COUNT = 64;
     private static final String VERSION_ATTRIBUTE = "_vv";
     private static final String VIRTUAL_ATTRIBUTE_PREFIX = "$";
 
@@ -56,11 +55,6 @@ public final class RequestValidator {
 
     private static @Nullable Failure validateEdit(Update.Edit update, Condition condition) {
         var edits = update.edits();
-        if (edits.size() > MAX_EDIT_COUNT) {
-            return new Failure(
-                    ErrorCode.INVALID,
-                    "too many attribute edits: edit_count=%d, limit=%d".formatted(edits.size(), MAX_EDIT_COUNT));
-        }
         var failure = validateAttributeSize(
                 edits.stream().mapToLong(edit -> edit.json().length()).sum());
         for (int index = 0; failure == null && index < edits.size(); index++) {
