@@ -10,6 +10,11 @@ final class DiskAlerts {
 
     private DiskAlerts() {}
 
+    static boolean isDiskFull(NodeReport node) {
+        NodeReport.DiskState disk = node.resources().disk();
+        return disk != null && disk.full();
+    }
+
     static void addAlerts(SiteReport site, SiteAlerts alerts) {
         for (NodeReport node : site.getNodeReports()) {
             NodeReport.Resources resources = node.resources();

@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The status, metrics, liveness and readiness endpoints. */
@@ -73,9 +72,7 @@ public final class StatusRoutes {
         var healthAlerts = CompletableFuture.supplyAsync(() -> health.findAlerts(scope), Thread::startVirtualThread);
         List<SiteReport> sites = collector.collectReports(scope);
         Duration clockSkewBound = services.config().tuning().clockSkewBound();
-        List<Alert> alerts = sites.stream()
-                .flatMap(site -> AlertRules.findAlerts(site, clockSkewBound).stream())
-                .collect(Collectors.toCollection(ArrayList::new));
+        List<Alert> alerts = new ArrayList<>(AlertRules.findAlerts(sites, clockSkewBound));
         alerts.addAll(Blocking.awaitResult(healthAlerts));
         return ApiResponse.ofJson(new ClusterStatus(
                 services.self().toString(),

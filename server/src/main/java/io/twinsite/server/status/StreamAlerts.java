@@ -1,5 +1,7 @@
 package io.twinsite.server.status;
 
+import io.twinsite.node.NodeId;
+import java.util.List;
 import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.ReplicationSummary;
 import java.util.concurrent.TimeUnit;
@@ -19,13 +21,14 @@ final class StreamAlerts {
         this.alerts = alerts;
     }
 
-    static void addAlerts(SiteReport site, SiteAlerts alerts) {
+    /** {@code fullNodes} lists the nodes of either site that are known to have a full disk. */
+    static void addAlerts(SiteReport site, List<NodeId> fullNodes, SiteAlerts alerts) {
         var rules = new StreamAlerts(site, alerts);
-        rules.checkStream();
+        rules.checkStream(fullNodes);
         rules.checkBudget();
     }
 
-    private void checkStream() {
+    private void checkStream(List<NodeId> fullNodes) {
         if (site.countMergingPartitions() > 0) {
             alerts.addAlert(
                     Cause.SITES_MERGING,
@@ -34,7 +37,7 @@ final class StreamAlerts {
         }
         switch (replication.linkState()) {
             case PAUSED -> addStreamAlert(Cause.REPLICATION_PAUSED, "was paused by an operator");
-            case STALLED -> addStreamAlert(Cause.LINK_STALLED, "is stalled, because its leaders do not answer");
+            case STALLED -> addStreamAlert(Cause.LINK_STALLED, describeStall(fullNodes));
             case THROTTLED ->
                 addStreamAlert(Cause.REPLICATION_THROTTLED, "is held back by the operator's bandwidth limit");
             case CONNECTED, UNKNOWN -> {
@@ -45,6 +48,14 @@ final class StreamAlerts {
                 }
             }
         }
+    }
+
+    private String describeStall(List<NodeId> fullNodes) {
+        List<NodeId> fullPeers =
+                fullNodes.stream().filter(node -> node.site() != site.getSite()).toList();
+        return fullPeers.isEmpty()
+                ? "is stalled, because its leaders acknowledge no writes"
+                : "is stalled while the disks of %s are full".formatted(fullPeers);
     }
 
     private void checkBudget() {

@@ -79,6 +79,22 @@ class AlertRulesTest {
     }
 
     @Test
+    void namesOnlyFullDisksOfOtherSiteInStalledLinkAlert() {
+        diskState = new NodeReport.DiskState(true, 10, 0L);
+        NodeReport full = createNodeReport();
+        var westNode = new NodeReport(new NodeId(Site.WEST, 2), full.resources(), full.rates(), full.shards());
+        var west = new SiteReport(Site.WEST, 1, List.of(westNode.node()), List.of(westNode));
+        backlogs = List.of(new StreamStatus(0, StreamState.LINK_STALLED, 4000, 400_000, 4000, 40_000));
+
+        assertThat(AlertRules.findAlerts(List.of(createSiteReport(), west), Duration.ofSeconds(5)))
+                .filteredOn(alert -> alert.cause() == Cause.LINK_STALLED)
+                .singleElement()
+                .satisfies(alert -> assertThat(alert.message())
+                        .startsWith("replication to west is stalled while the disks of [west-2] are full"));
+        assertThat(findAlerts().getFirst().message()).contains("its leaders acknowledge no writes");
+    }
+
+    @Test
     void namesNodeThatBlockedPartitionAwaits() {
         blockedGroups = List.of(new ShardReport.BlockedGroup(1, GroupStatus.BlockedCause.AWAITING_REPORTS, List.of(3)));
 
@@ -153,7 +169,7 @@ class AlertRulesTest {
                 createNodeReport().shards());
         var site = new SiteReport(Site.EAST, 1, List.of(first.node(), second.node()), List.of(first, second));
 
-        assertThat(AlertRules.findAlerts(site, Duration.ofSeconds(5)))
+        assertThat(AlertRules.findAlerts(List.of(site), Duration.ofSeconds(5)))
                 .singleElement()
                 .satisfies(alert -> {
                     assertThat(alert.cause()).isEqualTo(Cause.DATA_LOST);
@@ -219,7 +235,7 @@ class AlertRulesTest {
     }
 
     private List<Alert> findAlerts() {
-        return AlertRules.findAlerts(createSiteReport(), Duration.ofSeconds(5));
+        return AlertRules.findAlerts(List.of(createSiteReport()), Duration.ofSeconds(5));
     }
 
     private SiteReport createSiteReport() {
