@@ -2,15 +2,21 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
+import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.SnapshotExport;
+import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Encodes a point-in-time view of a partition: documents, then mutations, then each table, then the trailer. */
@@ -22,6 +28,7 @@ final class SnapshotWriter implements SnapshotExport {
     private final long appliedIndex;
     private final byte[] header;
 
+    private final Map<Key, StoredDocument> lostDocuments = new TreeMap<>();
     private long nextPosition = ScanOrder.START;
     private long nextSequence;
     private int tableId;
@@ -30,7 +37,7 @@ final class SnapshotWriter implements SnapshotExport {
     private boolean isComplete;
     private boolean isClosed;
 
-    SnapshotWriter(BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot) {
+    SnapshotWriter(BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot, Set<Key> lostKeys) {
         this.storeSnapshot = storeSnapshot;
         this.documents = partition.getDocuments().openSnapshot(storeSnapshot);
         this.mutationLog = partition.getMutationLog().copyOnto(storeSnapshot);
@@ -40,6 +47,7 @@ final class SnapshotWriter implements SnapshotExport {
         this.appliedIndex = partition.getAppliedIndex();
         this.header = partition.getHeader();
         this.nextSequence = mutationLog.getFirstSequence();
+        lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
     }
 
     @Override
@@ -59,6 +67,7 @@ final class SnapshotWriter implements SnapshotExport {
         }
         var chunk = new ByteWriter();
         chunk.writeByte(SnapshotFormat.VERSION);
+        writeLostDocuments(chunk);
         // A chunk holds at most one page, because a page ends early to bound the time spent waiting for the disk.
         do {
             int remainingBytes = Math.max(1, targetBytes - chunk.getSize());
@@ -82,6 +91,27 @@ final class SnapshotWriter implements SnapshotExport {
             documents.close();
             storeSnapshot.close();
         }
+    }
+
+    private void excludeIfDamaged(DocumentTable table, Key key) {
+        for (StoredDocument document : table.inspectPosition(ScanOrder.getPosition(key))) {
+            if (document.isDamaged() && document.fingerprint() == table.computeFingerprint(key)) {
+                lostDocuments.put(key, document);
+                documents.excludeDocument(document.fingerprint());
+            }
+        }
+    }
+
+    private void writeLostDocuments(ByteWriter chunk) {
+        lostDocuments.forEach((key, document) -> {
+            beginItem(chunk, SnapshotFormat.LOST_DOCUMENT);
+            key.writeTo(chunk);
+            chunk.writeBoolean(document.metadata() != null);
+            if (document.metadata() != null) {
+                document.metadata().writeTo(chunk);
+            }
+        });
+        lostDocuments.clear();
     }
 
     private void writeDocuments(ByteWriter chunk, int maxBytes) {
