@@ -108,18 +108,20 @@ class ConflictApiIT {
 
     @Test
     void restoreReplacesAnyNumberOfAttributes() {
-        List<String> names = IntStream.range(0, 70).mapToObj(index -> "note" + index).toList();
+        List<String> names =
+                IntStream.range(0, 70).mapToObj(index -> "note" + index).toList();
         CLUSTER.putDocument("west", "many-attributes", "{}");
         CLUSTER.waitForDocument("east", "many-attributes", "{}");
         CLUSTER.getLink().cutLink();
         names.forEach(name -> east.fetchBytes(
                 ApiRequest.put(ApiPaths.ATTRIBUTE, "many-attributes", name).setBody("1")));
-        names.forEach(name -> west.fetchBytes(
-                ApiRequest.put(ApiPaths.ATTRIBUTE, "many-attributes", "west" + name).setBody("2")));
+        names.forEach(name -> west.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "many-attributes", "west" + name)
+                .setBody("2")));
         CLUSTER.getLink().healLink();
         CLUSTER.assertSitesIdentical();
         ConflictJson lastLoser = listConflicts(west, Map.of("key", "many-attributes")).stream()
-                .max(Comparator.comparingLong(conflict -> conflict.loser().version().timestamp()))
+                .max(Comparator.comparingLong(
+                        conflict -> conflict.loser().version().timestamp()))
                 .orElseThrow();
 
         east.fetchBytes(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, lastLoser.id()));

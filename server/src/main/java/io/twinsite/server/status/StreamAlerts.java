@@ -1,9 +1,9 @@
 package io.twinsite.server.status;
 
 import io.twinsite.node.NodeId;
-import java.util.List;
 import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.ReplicationSummary;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The alerts about the streams that leave a site. */
