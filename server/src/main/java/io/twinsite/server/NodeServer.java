@@ -99,7 +99,7 @@ final class NodeServer {
     }
 
     void startNode() {
-        var membership = new MembershipService(services);
+        var membership = new MembershipService(services, storage.getClusterVersion());
         startShards();
         membership.startService(() -> System.exit(0));
         List<EventLoop> shardLoops =

@@ -2,6 +2,7 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.NodeServices;
@@ -35,9 +36,9 @@ public final class MembershipService {
     private @Nullable MemberTable appliedTable;
     private @Nullable Deadline exitDeadline;
 
-    public MembershipService(NodeServices services) {
+    public MembershipService(NodeServices services, ClusterVersion version) {
         this.services = services;
-        registry = new MemberRegistry(services.config(), services.storage().getClusterVersion());
+        registry = new MemberRegistry(services.config(), version);
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
         coordinator = new PlacementCoordinator(services, registry, control);

@@ -90,7 +90,7 @@ class OpenApiTest {
                 }));
 
         NodeServices services = createIdleServices();
-        assertThat(HttpApi.createRoutes(services, new MembershipService(services)))
+        assertThat(HttpApi.createRoutes(services, new MembershipService(services, ClusterVersion.createLatest())))
                 .map(route -> new Operation(
                         toLowerCase(route.method()),
                         route.pathTemplate(),
