@@ -39,3 +39,10 @@ advanced its iterator. A partition now leaves the queue only with its result.
 
 The simulator's `segment_bit_flips` and `segment_read_errors` faults caused 553 repairs in seeds 0-199, with no violation.
 `RecordDamageIT` damages 60 unshipped documents, 20 on each node of a site, and reads all of them back.
+
+## A leak in the scrub
+
+On the production profile two of six nodes grew from 5.5 to 11 GB outside the heap during their first scrub. The first
+guess, fragmentation by the scrub's 32 MiB buffers, was wrong: trimming the native heap freed 100 MB. The heap held
+chunks of 256 KiB plus one block, the size of the temporary buffer with which the JDK serves an `O_DIRECT` read into a
+Java array. The scrub now reads into an aligned direct buffer of its own.

@@ -1,6 +1,7 @@
 package io.twinsite.storage.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -24,6 +25,13 @@ public final class DirectIo {
             allOptions.add(loadDirectOption());
         }
         return Set.copyOf(allOptions);
+    }
+
+    /** Returns an aligned buffer. For a heap buffer the JDK uses a temporary one, and JDK 25 can leak that on each call. */
+    public static ByteBuffer allocateBuffer(int sizeBytes) {
+        return ByteBuffer.allocateDirect(sizeBytes + Disk.BLOCK_BYTES)
+                .alignedSlice(Disk.BLOCK_BYTES)
+                .slice(0, sizeBytes);
     }
 
     // The JDK exports this option, but javac reports any reference to it with a warning that cannot be suppressed.

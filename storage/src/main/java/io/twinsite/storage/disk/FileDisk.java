@@ -56,6 +56,6 @@ public final class FileDisk implements Disk {
 
     @Override
     public ByteBuffer allocateWriteBuffer() {
-        return ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+        return DirectIo.allocateBuffer(WRITE_BUFFER_BYTES);
     }
 }

@@ -4,6 +4,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;
@@ -41,7 +42,7 @@ final class SegmentScrubber {
     private final ScrubTracker tracker;
     private final long intervalNanos;
     private final RecordCodec codec = new RecordCodec();
-    private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+    private final ByteBuffer readBuffer = DirectIo.allocateBuffer(READ_BUFFER_BYTES);
     private final ArrayDeque<Segment> uncheckedSegments = new ArrayDeque<>();
     private final Map<Segment, Evacuation> evacuationBySegment = new HashMap<>();
     private int passSegmentCount;

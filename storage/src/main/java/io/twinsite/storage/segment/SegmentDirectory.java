@@ -50,6 +50,9 @@ public final class SegmentDirectory implements SegmentDisk {
 
     @Override
     public void readUncached(String name, long position, ByteBuffer target) throws IOException {
+        if (!target.isDirect()) {
+            throw new IllegalArgumentException("target must come from DirectIo.allocateBuffer: target=" + target);
+        }
         try (var channel = FileChannel.open(directory.resolve(name), uncachedReadOptions)) {
             channel.read(target, position);
         }
