@@ -47,6 +47,7 @@ final class RocksOpener {
     }
 
     RocksStore openWithoutCompactions() {
+        correctLogFiles();
         return new RocksStore(directories.current(), configurationFactory.get().disableCompactions());
     }
 
@@ -104,24 +105,36 @@ final class RocksOpener {
         }
     }
 
-    // A torn last record is normal after a crash, and a correction could turn it into a wrong one. It is therefore
-    // tried only if the database has lost something.
+    // A torn last record is normal after a crash, and a correction could turn a long one into a wrong one. A log is
+    // therefore corrected only if the database may have lost a commit. A manifest's records are short.
     private void correctLogFiles() {
         List<RocksLogFile> invalidFiles = RocksLogFile.listFiles(directories.current()).stream()
                 .filter(file -> !isIntact(file))
                 .toList();
-        if (invalidFiles.isEmpty()) {
-            return;
+        invalidFiles.stream().filter(RocksLogFile::isManifest).forEach(RocksOpener::correctFile);
+        List<RocksLogFile> invalidLogs =
+                invalidFiles.stream().filter(file -> !file.isManifest()).toList();
+        if (!invalidLogs.isEmpty() && !holdsAllCommits()) {
+            invalidLogs.forEach(RocksOpener::correctFile);
+        }
+    }
+
+    private boolean holdsAllCommits() {
+        if (!new CommitMarker(directories.current()).describesFiles()) {
+            return false;
         }
         try {
             openReadOnly().close();
+            return true;
         } catch (CorruptionException _) {
-            for (RocksLogFile file : invalidFiles) {
-                LOGGER.error(
-                        "a RocksDB log is damaged: file={}, corrected_bit_count={}",
-                        file.file(),
-                        file.correctFlippedBits());
-            }
+            return false;
+        }
+    }
+
+    private static void correctFile(RocksLogFile file) {
+        int correctedCount = file.correctFlippedBits();
+        if (correctedCount > 0) {
+            LOGGER.error("a RocksDB log is damaged: file={}, corrected_bit_count={}", file.file(), correctedCount);
         }
     }
 
@@ -133,10 +146,7 @@ final class RocksOpener {
         try {
             return file.isIntact(false);
         } catch (IOException exception) {
-            String message = "cannot read a RocksDB log: file=" + file.file();
-            throw RocksStore.isDamage(exception)
-                    ? new CorruptionException(message, exception)
-                    : new StorageException(message, exception);
+            throw RocksStore.translateFileException("cannot read a RocksDB log: file=" + file.file(), exception);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.disk.MediaErrors;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,8 @@ public class RocksStore implements KeyValueStore {
         this.directory = directory;
         this.configuration = configuration;
         try {
+            commitMarker = new CommitMarker(directory);
+            commitMarker.verifyFiles();
             DBOptions options = configuration.getDatabaseOptions();
             database = TableBlocks.readCorrected(() -> configuration.isReadOnly()
                     ? RocksDB.openReadOnly(options, directory.toString(), configuration.getFamilies(), families)
@@ -57,6 +60,9 @@ public class RocksStore implements KeyValueStore {
         } catch (RocksDBException exception) {
             configuration.close();
             throw translateException(exception);
+        } catch (StorageException exception) {
+            configuration.close();
+            throw exception;
         }
         latestReader = new Reader(null);
         spaceReclaimer = new SpaceReclaimer(database);
@@ -64,9 +70,11 @@ public class RocksStore implements KeyValueStore {
             spaceReclaimer.suspendCompactions();
         }
         lostSpaces = new LostKeySpaces(directory);
-        commitMarker = new CommitMarker(directory);
         try {
             commitMarker.verifySequenceNumber(database.getLatestSequenceNumber());
+            if (!configuration.isReadOnly()) {
+                commitMarker.recordRecovery(database);
+            }
         } catch (StorageException exception) {
             close();
             throw exception;
@@ -105,10 +113,7 @@ public class RocksStore implements KeyValueStore {
         try (var writeOptions = new WriteOptions().setSync(true)) {
             target.write(writeOptions, batch);
         }
-        // RocksDB publishes a sequence number only after syncing it, also for another shard's commit.
-        synchronized (commitMarker) {
-            commitMarker.recordSequenceNumber(target.getLatestSequenceNumber());
-        }
+        commitMarker.recordCommit(target);
     }
 
     @Override
@@ -148,6 +153,12 @@ public class RocksStore implements KeyValueStore {
         boolean isRead = status == null || message.contains("read");
         return (status != null && status.getCode() == Status.Code.Corruption)
                 || (isRead && (MediaErrors.isCauseOf(failure) || message.contains("No such file or directory")));
+    }
+
+    static StorageException translateFileException(String message, IOException exception) {
+        return isDamage(exception)
+                ? new CorruptionException(message, exception)
+                : new StorageException(message, exception);
     }
 
     @Override
