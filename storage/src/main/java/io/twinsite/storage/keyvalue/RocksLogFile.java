@@ -138,6 +138,15 @@ record RocksLogFile(Path file) {
         return correctedCount;
     }
 
+    /** Removes everything from the first invalid or incomplete record on. The database must be closed. */
+    void truncateInvalidRecords() {
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(readRecordHeads(_ -> {})).force(true);
+        } catch (IOException exception) {
+            throw new StorageException("cannot truncate a RocksDB log: file=" + file, exception);
+        }
+    }
+
     private static ByteBuffer readBlock(FileChannel channel, long position, long sizeBytes) throws IOException {
         var block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, sizeBytes - position));
         int readBytes = 0;

@@ -112,20 +112,20 @@ final class RocksOpener {
                 .filter(file -> !isIntact(file))
                 .toList();
         invalidFiles.stream().filter(RocksLogFile::isManifest).forEach(RocksOpener::correctFile);
-        List<RocksLogFile> invalidLogs =
-                invalidFiles.stream().filter(file -> !file.isManifest()).toList();
-        if (!invalidLogs.isEmpty() && !holdsAllCommits()) {
-            invalidLogs.forEach(RocksOpener::correctFile);
+        if (!invalidFiles.isEmpty() && !holdsAllCommits()) {
+            invalidFiles.forEach(RocksOpener::correctFile);
+        }
+        // RocksDB's reader never returns from an invalid record that has the type of a recycled log.
+        if (!invalidFiles.isEmpty() && holdsAllCommits()) {
+            invalidFiles.forEach(RocksLogFile::truncateInvalidRecords);
         }
     }
 
     private boolean holdsAllCommits() {
-        if (!new CommitMarker(directories.current()).describesFiles()) {
-            return false;
-        }
         try {
-            openReadOnly().close();
-            return true;
+            var marker = new CommitMarker(directories.current());
+            marker.verifyFiles();
+            return marker.describesFiles();
         } catch (CorruptionException _) {
             return false;
         }

@@ -14,13 +14,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Damages each record of the logs and the manifest of a closed database. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RocksLogDamageTest {
     private static final String FILE_NAME_PATTERN = "[0-9]+\\.log|MANIFEST-[0-9]+";
     private static final int HEADER_BYTES = 7;
@@ -107,8 +110,9 @@ class RocksLogDamageTest {
         for (int runCount = 0; runCount < 3; runCount++) {
             for (String namePattern : List.of("[0-9]+\\.log", "MANIFEST-[0-9]+")) {
                 Path file = RocksFiles.listFiles(getOriginal(), namePattern).getLast();
-                byte[] tornRecord = {1, 2, 3, 4, 100, 0, 1, 5, 6};
-                Files.write(file, tornRecord, StandardOpenOption.APPEND);
+                // An incomplete record, and invalid ones of the usual type and of a recycled log's type.
+                byte[] tornRecord = {1, 2, 3, 4, (byte) (runCount == 0 ? 100 : 1), 0, (byte) (runCount < 2 ? 1 : 5)};
+                Files.write(file, Arrays.copyOf(tornRecord, 20), StandardOpenOption.APPEND);
             }
             try (var store = openStore(getOriginal())) {
                 assertThat(readOutcome(store)).isEqualTo(Outcome.INTACT);
