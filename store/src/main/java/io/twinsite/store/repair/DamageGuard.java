@@ -1,16 +1,23 @@
 package io.twinsite.store.repair;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
+import io.twinsite.store.api.Update;
 import io.twinsite.store.document.DocumentWriter;
+import io.twinsite.store.document.PartitionClock;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.proposal.Replies;
 import io.twinsite.store.recovery.MergeState;
+import io.twinsite.store.state.Effect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,7 +34,9 @@ public final class DamageGuard {
     private final LeaderState state;
     private final DocumentWriter documents;
     private final MergeState merge;
+    private final PartitionClock clock;
     private final ReplicaRecords records;
+    private final BiConsumer<Request, Consumer<Response>> submitter;
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
 
     private record Waiter(Request request, Consumer<Response> callback) {}
@@ -37,12 +46,15 @@ public final class DamageGuard {
             LeaderState state,
             DocumentWriter documents,
             MergeState merge,
+            PartitionClock clock,
             ReplicaRecords records,
             BiConsumer<Request, Consumer<Response>> submitter) {
         this.state = state;
         this.documents = documents;
         this.merge = merge;
+        this.clock = clock;
         this.records = records;
+        this.submitter = submitter;
         records.setOutcomeListener(position -> releaseWaiters(position, submitter));
     }
 
@@ -50,7 +62,12 @@ public final class DamageGuard {
     public void holdRequest(Request request, Consumer<Response> callback) {
         long position = ScanOrder.getPosition(request.key());
         if (records.isLost(position)) {
-            callback.accept(createFailure(request.key()));
+            if (replacesDocument(request)) {
+                replaceLostMetadata(request.key());
+                submitter.accept(request, callback);
+            } else {
+                callback.accept(createFailure(request.key()));
+            }
             return;
         }
         var waiters = waitersByPosition.computeIfAbsent(position, _ -> new ArrayList<>());
@@ -66,6 +83,15 @@ public final class DamageGuard {
         }
     }
 
+    /** Deletes the document if it is lost. */
+    public void acceptLoss(Key key, Consumer<Response> callback) {
+        if (isLost(key) && isDamaged(key)) {
+            submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
+        } else {
+            callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));
+        }
+    }
+
     /** Returns the answer to a request that cannot wait for the repair of {@code key}. */
     public Response.Failure createFailure(Key key) {
         records.nameKey(key);
@@ -75,7 +101,7 @@ public final class DamageGuard {
                 : new Response.Failure(ErrorCode.OVERLOADED, "the document is being repaired; retry later: key=" + key);
     }
 
-    public boolean isLost(Key key) {
+    private boolean isLost(Key key) {
         return records.isLost(ScanOrder.getPosition(key));
     }
 
@@ -108,6 +134,33 @@ public final class DamageGuard {
         for (long position : List.copyOf(waitersByPosition.keySet())) {
             releaseWaiters(position, (_, callback) -> callback.accept(Replies.NOT_LEADER));
         }
+    }
+
+    private boolean isDamaged(Key key) {
+        try {
+            var _ = state.getContent(key);
+            return false;
+        } catch (DamagedDocumentException _) {
+            return true;
+        }
+    }
+
+    private static boolean replacesDocument(Request request) {
+        return request instanceof Request.Write write
+                && write.condition().kind() == Condition.Kind.NONE
+                && !(write.update() instanceof Update.Edit);
+    }
+
+    // The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its
+    // queued writes a recorded loser.
+    private void replaceLostMetadata(Key key) {
+        long floor =
+                Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
+        var version = new Version(
+                Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
+        var metadata = new DocumentMetadata(
+                version, VersionVector.EMPTY.withVersion(version), false, version.timestamp(), 0, Attributes.EMPTY);
+        state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
     }
 
     private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
