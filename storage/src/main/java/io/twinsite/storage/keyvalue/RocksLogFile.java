@@ -84,7 +84,8 @@ record RocksLogFile(Path file) {
     }
 
     /** Returns the payload of the first record, or null if that is invalid. */
-    @Nullable ByteBuffer readFirstFragment() throws IOException {
+    @Nullable
+    ByteBuffer readFirstFragment() throws IOException {
         try (var channel = FileChannel.open(file)) {
             ByteBuffer block = readBlock(channel, 0, channel.size());
             return block.limit() >= HEADER_BYTES && isValidRecord(block, 0) ? slicePayload(block, 0) : null;

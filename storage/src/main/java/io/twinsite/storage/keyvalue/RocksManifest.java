@@ -33,7 +33,8 @@ record RocksManifest(long fileNumber, long validBytes, long minLogNumber) {
         }
         var file = new RocksLogFile(directory.resolve(name));
         var minLogNumber = new AtomicLong();
-        long validBytes = file.readRecordHeads(head -> minLogNumber.accumulateAndGet(readMinLogNumber(head), Math::max));
+        long validBytes =
+                file.readRecordHeads(head -> minLogNumber.accumulateAndGet(readMinLogNumber(head), Math::max));
         return new RocksManifest(file.getNumber(), validBytes, minLogNumber.get());
     }
 
@@ -49,7 +50,7 @@ record RocksManifest(long fileNumber, long validBytes, long minLogNumber) {
     }
 
     private static long readMinLogNumber(ByteBuffer head) {
-        var reader = new ByteReader(head.array(), 0, head.limit());
+        var reader = new ByteReader(head.array(), head.arrayOffset(), head.limit());
         while (reader.hasRemaining()) {
             long tag = reader.readVarLong();
             if (tag == MIN_LOG_NUMBER_TAG) {
