@@ -1,13 +1,22 @@
 package io.twinsite.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable map from attribute name to JSON text, held in its canonical encoding. */
 public final class Attributes {
     public static final Attributes EMPTY = new Attributes(new byte[0]);
 
+    private static final int NOT_FOUND = -1;
+
+    /** Two length prefixes, for each of which a {@link ByteWriter} reserves the longest varint. */
+    private static final int MAX_PREFIX_BYTES = 20;
+
+    /** Pairs of length-prefixed UTF-8 names and values, in the order of {@link String#compareTo} on the names. */
     private final byte[] encoded;
 
     private Attributes(byte[] encoded) {
@@ -47,6 +56,45 @@ public final class Attributes {
         return jsonByName;
     }
 
+    public boolean containsName(String name) {
+        return findEntryOffset(name) != NOT_FOUND;
+    }
+
+    public @Nullable String findJson(String name) {
+        int offset = findEntryOffset(name);
+        if (offset == NOT_FOUND) {
+            return null;
+        }
+        var reader = createReader(offset);
+        skipString(reader);
+        return reader.readString();
+    }
+
+    /** Returns a copy in which {@code name} has the value {@code json}. The other attributes are not decoded. */
+    public Attributes withAttribute(String name, String json) {
+        int offset = findEntryOffset(name);
+        int startOffset = offset == NOT_FOUND ? findInsertionOffset(name) : offset;
+        int endOffset = offset == NOT_FOUND ? startOffset : getEndOffset(offset);
+        int retainedBytes = encoded.length - (endOffset - startOffset);
+        var writer = new ByteWriter(retainedBytes + name.length() + json.length() + MAX_PREFIX_BYTES);
+        writer.writeRaw(encoded, 0, startOffset);
+        writer.writeString(name);
+        writer.writeString(json);
+        writer.writeRaw(encoded, endOffset, encoded.length - endOffset);
+        return new Attributes(writer.toByteArray());
+    }
+
+    public Attributes withoutAttribute(String name) {
+        int offset = findEntryOffset(name);
+        if (offset == NOT_FOUND) {
+            return this;
+        }
+        int endOffset = getEndOffset(offset);
+        byte[] remainder = Arrays.copyOf(encoded, encoded.length - (endOffset - offset));
+        System.arraycopy(encoded, endOffset, remainder, offset, encoded.length - endOffset);
+        return new Attributes(remainder);
+    }
+
     public int getSizeBytes() {
         return encoded.length;
     }
@@ -64,5 +112,48 @@ public final class Attributes {
     @Override
     public String toString() {
         return toMap().toString();
+    }
+
+    private int findEntryOffset(String name) {
+        byte[] nameBytes = name.getBytes(UTF_8);
+        var reader = createReader(0);
+        while (reader.hasRemaining()) {
+            int entryOffset = reader.getPosition();
+            int nameOffset = skipString(reader);
+            if (Arrays.equals(encoded, nameOffset, reader.getPosition(), nameBytes, 0, nameBytes.length)) {
+                return entryOffset;
+            }
+            skipString(reader);
+        }
+        return NOT_FOUND;
+    }
+
+    // The names are decoded, because the order of UTF-8 bytes differs from that of strings beyond U+D7FF.
+    private int findInsertionOffset(String name) {
+        var reader = createReader(0);
+        while (reader.hasRemaining()) {
+            int entryOffset = reader.getPosition();
+            if (reader.readString().compareTo(name) > 0) {
+                return entryOffset;
+            }
+            skipString(reader);
+        }
+        return encoded.length;
+    }
+
+    private int getEndOffset(int entryOffset) {
+        var reader = createReader(entryOffset);
+        skipString(reader);
+        skipString(reader);
+        return reader.getPosition();
+    }
+
+    private ByteReader createReader(int offset) {
+        return new ByteReader(encoded, offset, encoded.length - offset);
+    }
+
+    /** Returns the offset of the skipped string's first byte. */
+    private static int skipString(ByteReader reader) {
+        return reader.skipBytes(reader.readVarInt());
     }
 }

@@ -33,6 +33,9 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
     public static final int MAX_SPEC_COUNT = 16;
     public static final int MAX_PATH_BYTES = 1024;
 
+    private static final int TYPICAL_SPEC_COUNT = 3;
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
     /** Returns the value of a request with {@code opcode}. */
     public static byte[] encodeSpecs(int opcode, List<PathSpec> specs) {
         var writer = new ByteWriter();
@@ -51,17 +54,17 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
     /** Decodes the value of a request with {@code opcode}. */
     public static List<PathSpec> decodeSpecs(int opcode, byte[] encoded) {
         var reader = new ByteReader(encoded);
-        var specs = new ArrayList<PathSpec>();
+        var specs = new ArrayList<PathSpec>(TYPICAL_SPEC_COUNT);
         do {
             if (specs.size() == MAX_SPEC_COUNT) {
                 throw new MalformedDataException("request has too many paths: limit=" + MAX_SPEC_COUNT);
             }
-            specs.add(readSpec(opcode, reader));
+            specs.add(readSpec(opcode, encoded, reader));
         } while (reader.hasRemaining());
         return specs;
     }
 
-    private static PathSpec readSpec(int opcode, ByteReader reader) {
+    private static PathSpec readSpec(int opcode, byte[] encoded, ByteReader reader) {
         int prefix = reader.readInt();
         int pathLength = prefix & 0xFFFF;
         if (pathLength > MAX_PATH_BYTES) {
@@ -69,7 +72,7 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
                     "path is too long: path_bytes=%d, limit=%d".formatted(pathLength, MAX_PATH_BYTES));
         }
         int valueLength = opcode == KvOpcode.MUTATE_IN ? reader.readInt() : 0;
-        String path = decodeText("path", reader.readRaw(pathLength));
+        String path = decodeText("path", encoded, reader.skipBytes(pathLength), pathLength);
         return new PathSpec(prefix >>> 24, (prefix >>> 16) & 0xFF, path, reader.readRaw(valueLength));
     }
 
@@ -82,12 +85,17 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
     }
 
     public String decodeValueText() {
-        return decodeText("value", value);
+        return decodeText("value", value, 0, value.length);
     }
 
-    private static String decodeText(String parameter, byte[] bytes) {
+    private static String decodeText(String parameter, byte[] bytes, int offset, int length) {
+        // The constructor replaces malformed input, so only text with a replacement character needs the strict decoder.
+        var text = new String(bytes, offset, length, UTF_8);
+        if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
+            return text;
+        }
         try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
         } catch (CharacterCodingException _) {
             throw new MalformedDataException(parameter + " is not valid UTF-8");
         }

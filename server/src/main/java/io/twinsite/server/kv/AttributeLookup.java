@@ -162,6 +162,6 @@ record AttributeLookup(List<PathSpec> specs, boolean includesBody, boolean acces
         Attributes attributes = Attributes.isLocalName(name)
                 ? metadata.localAttributes()
                 : document.content().userAttributes();
-        return attributes.toMap().get(name);
+        return attributes.findJson(name);
     }
 }

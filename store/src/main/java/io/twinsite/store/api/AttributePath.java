@@ -23,12 +23,19 @@ public final class AttributePath {
             throw new MalformedDataException(
                     "attribute path is too long: path_length=%d, limit=%d".formatted(path.length(), MAX_LENGTH));
         }
+        if (isPlainName(path)) {
+            return List.of(path);
+        }
         var names = splitNames(path);
         if (names.contains("") || names.size() > MAX_DEPTH) {
             throw new MalformedDataException(
                     "attribute path must have 1 to %d non-empty names: path=%s".formatted(MAX_DEPTH, path));
         }
         return names;
+    }
+
+    private static boolean isPlainName(String path) {
+        return !path.isEmpty() && path.indexOf('.') < 0 && path.indexOf(QUOTE) < 0 && path.indexOf('[') < 0;
     }
 
     private static List<String> splitNames(String path) {

@@ -31,5 +31,15 @@ public sealed interface Update {
         public Edit(List<AttributeEdit> edits, byte @Nullable [] body) {
             this(edits, body, false);
         }
+
+        /** Returns whether there are edits, all of site-local attributes. Their paths must be valid. */
+        public boolean hasOnlyLocalEdits() {
+            for (int index = 0; index < edits.size(); index++) {
+                if (!edits.get(index).isLocal()) {
+                    return false;
+                }
+            }
+            return !edits.isEmpty();
+        }
     }
 }

@@ -16,7 +16,6 @@ import io.twinsite.store.api.Response;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies validated edits to a copy of one document's user and local attributes. */
@@ -28,20 +27,20 @@ final class AttributeEditor {
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
-    private final SortedMap<String, String> userJsonByName;
-    private final SortedMap<String, String> localJsonByName;
     private final long newCas;
+    private Attributes userAttributes;
+    private Attributes localAttributes;
     private int editIndex;
 
     AttributeEditor(Attributes userAttributes, Attributes localAttributes, long newCas) {
-        this.userJsonByName = userAttributes.toMap();
-        this.localJsonByName = localAttributes.toMap();
+        this.userAttributes = userAttributes;
+        this.localAttributes = localAttributes;
         this.newCas = newCas;
     }
 
     static boolean isJson(String text) {
         try {
-            return !JSON.readTree(text).isMissingNode();
+            return SimpleJson.isSimpleValue(text) || !JSON.readTree(text).isMissingNode();
         } catch (JsonProcessingException | NumberFormatException exception) {
             return false;
         }
@@ -64,27 +63,34 @@ final class AttributeEditor {
     }
 
     Attributes getUserAttributes() {
-        return Attributes.fromMap(userJsonByName);
+        return userAttributes;
     }
 
     Attributes getLocalAttributes() {
-        return Attributes.fromMap(localJsonByName);
+        return localAttributes;
     }
 
     private void applyEdit(AttributeEdit edit) throws RequestException, JsonProcessingException {
         var names = AttributePath.parse(edit.path());
-        String name = names.getFirst();
-        var jsonByName = Attributes.isLocalName(name) ? localJsonByName : userJsonByName;
-        if (names.size() > 1) {
-            jsonByName.put(name, editField(jsonByName.get(name), names, edit));
-            return;
-        }
-        checkExistence(jsonByName.containsKey(name), edit);
-        if (edit.operation() == Operation.REMOVE) {
-            jsonByName.remove(name);
+        if (Attributes.isLocalName(names.getFirst())) {
+            localAttributes = editAttributes(localAttributes, names, edit);
         } else {
-            jsonByName.put(name, expandValue(edit));
+            userAttributes = editAttributes(userAttributes, names, edit);
         }
+    }
+
+    private Attributes editAttributes(Attributes attributes, List<String> names, AttributeEdit edit)
+            throws RequestException, JsonProcessingException {
+        String name = names.getFirst();
+        if (names.size() > 1) {
+            return attributes.withAttribute(name, editField(attributes.findJson(name), names, edit));
+        }
+        if (edit.operation() != Operation.UPSERT) {
+            checkExistence(attributes.containsName(name), edit);
+        }
+        return edit.operation() == Operation.REMOVE
+                ? attributes.withoutAttribute(name)
+                : attributes.withAttribute(name, expandValue(edit));
     }
 
     private String editField(@Nullable String attributeJson, List<String> names, AttributeEdit edit)

@@ -6,7 +6,6 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
-import io.twinsite.store.api.AttributeEdit;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
@@ -67,7 +66,7 @@ public final class LocalWriter {
      * the document to exist is as blind as an unconditional one. An import replaces nothing, so it never loses.
      */
     public boolean isBlindWrite(Request.Write write) {
-        boolean isLocalEdit = write.update() instanceof Update.Edit edit && hasOnlyLocalEdits(edit);
+        boolean isLocalEdit = write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits();
         return switch (write.condition().kind()) {
             case NONE -> !isLocalEdit || documents.getMetadata(write.key()).deleted();
             case EXISTS -> !isLocalEdit;
@@ -144,7 +143,7 @@ public final class LocalWriter {
         var base = current.deleted() ? EMPTY_OBJECT : state.getContent(key);
         byte[] body = edit.body();
         boolean isImport = !current.deleted()
-                && hasOnlyLocalEdits(edit)
+                && edit.hasOnlyLocalEdits()
                 && (body == null
                         || Arrays.equals(
                                 body, state.getBodyDecoder().decodeContent(base).body()));
@@ -160,9 +159,5 @@ public final class LocalWriter {
                 : bodyEncoder.encodeContent(
                         Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
-    }
-
-    private static boolean hasOnlyLocalEdits(Update.Edit edit) {
-        return !edit.edits().isEmpty() && edit.edits().stream().allMatch(AttributeEdit::isLocal);
     }
 }

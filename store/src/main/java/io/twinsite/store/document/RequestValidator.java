@@ -61,8 +61,11 @@ public final class RequestValidator {
                     ErrorCode.INVALID,
                     "too many attribute edits: edit_count=%d, limit=%d".formatted(edits.size(), MAX_EDIT_COUNT));
         }
-        var failure = validateAttributeSize(
-                edits.stream().mapToLong(edit -> edit.json().length()).sum());
+        long jsonLength = 0;
+        for (int index = 0; index < edits.size(); index++) {
+            jsonLength += edits.get(index).json().length();
+        }
+        var failure = validateAttributeSize(jsonLength);
         for (int index = 0; failure == null && index < edits.size(); index++) {
             failure = validateAttributeEdit(edits.get(index), index);
         }
