@@ -16,6 +16,7 @@ import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.store.api.AttributeEdit;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
@@ -128,6 +129,23 @@ class RecordRepairTest {
         assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
         assertThat(getStatus(getLeader()).lostDocuments().getFirst().silentNodes())
                 .isEmpty();
+    }
+
+    @Test
+    void importReadsNoBodyUnlessDocumentIsKnownToBeLost() {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+        var request = new Request.Write(KEY, edit, Condition.EXISTS);
+        var healLink = scenario.cutLink();
+        flipBits(eastNodes, BODY);
+
+        assertThat(scenario.executeRequest(EAST, request)).isInstanceOf(Response.Written.class);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+        assertThat(hasError(scenario.executeRequest(EAST, request), ErrorCode.DATA_LOST))
+                .isTrue();
+
+        healLink.run();
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
     }
 
     @Test

@@ -20,7 +20,7 @@ public interface DocumentTable {
     @Nullable
     Document getDocumentWithoutBody(Key key);
 
-    /** Returns at least the stored size of the body of {@code key}, or 0 if it is absent. */
+    /** Returns at least the stored size of the body and the user attributes of {@code key}, or 0 if it is absent. */
     int estimateSizeBytes(Key key);
 
     void putDocument(Document document);

@@ -125,7 +125,7 @@ public final class PartitionModel {
                     .isEqualTo(new Document(
                             key, previous.metadata(), previous.content().omitBody()));
             assertThat(table.estimateSizeBytes(key))
-                    .isGreaterThanOrEqualTo(previous.content().body().length);
+                    .isGreaterThanOrEqualTo(previous.content().getSizeBytes());
         }
         assertThat(table.getMetadata(key)).isEqualTo(previous == null ? null : previous.metadata());
         switch (random.nextInt(6)) {

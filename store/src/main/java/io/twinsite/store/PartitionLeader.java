@@ -74,11 +74,12 @@ final class PartitionLeader {
         var documents = new DocumentWriter(state);
         var conflicts = new ConflictWriter(state);
         var dictionaries = new PartitionDictionaries(state);
-        var localWriter = new LocalWriter(state, documents, clock, conflicts, new BodyEncoder(context, dictionaries));
         var identity = new StreamIdentity(state);
         merge = new MergeState(state);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
         damageGuard = new DamageGuard(state, documents, merge, records, this::submit);
+        var localWriter = new LocalWriter(
+                state, documents, clock, conflicts, new BodyEncoder(context, dictionaries), damageGuard::isLost);
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(new LockServices(
                 state, replies, clock, documents, localWriter, damageGuard, resolver::resolveMutation));

@@ -95,7 +95,9 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
             return text;
         }
         try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(bytes, offset, length))
+                    .toString();
         } catch (CharacterCodingException _) {
             throw new MalformedDataException(parameter + " is not valid UTF-8");
         }

@@ -55,7 +55,7 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
 
     @Override
     public int estimateSizeBytes(Key key) {
-        return readContent(key).body().length;
+        return readContent(key).getSizeBytes();
     }
 
     @Override

@@ -32,6 +32,11 @@ public sealed interface Update {
             this(edits, body, false);
         }
 
+        /** Returns whether the edit of a live document is an import that needs only its metadata record. */
+        public boolean needsOnlyMetadata() {
+            return body == null && hasOnlyLocalEdits();
+        }
+
         /** Returns whether there are edits, all of site-local attributes. Their paths must be valid. */
         public boolean hasOnlyLocalEdits() {
             for (int index = 0; index < edits.size(); index++) {

@@ -55,11 +55,6 @@ final class AttributeEditor {
                 throw createFailure(ErrorCode.VALUE_INVALID, exception.getOriginalMessage(), edit);
             }
         }
-        var failure = RequestValidator.validateAttributeSize(
-                (long) getUserAttributes().getSizeBytes() + getLocalAttributes().getSizeBytes());
-        if (failure != null) {
-            throw new RequestException(failure);
-        }
     }
 
     Attributes getUserAttributes() {

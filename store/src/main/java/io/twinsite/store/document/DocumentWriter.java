@@ -8,6 +8,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.storage.DocumentTable;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.shard.StoreCounter;
 import io.twinsite.store.state.Effect;
@@ -31,6 +32,16 @@ public final class DocumentWriter {
     public DocumentMetadata getMetadata(Key key) {
         var metadata = state.getMetadata(key);
         return metadata == null ? DocumentMetadata.ABSENT : metadata;
+    }
+
+    /** Returns true only if the body and the user attributes take at most {@code maxBytes}. Reads no record. */
+    boolean isContentWithin(Key key, DocumentMetadata current, int maxBytes) {
+        return isCommitted(current) && getCommittedDocuments().estimateSizeBytes(key) <= maxBytes;
+    }
+
+    Attributes getUserAttributes(Key key, DocumentMetadata current) {
+        var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
+        return (document == null ? state.getContent(key) : document.content()).userAttributes();
     }
 
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
@@ -128,6 +139,15 @@ public final class DocumentWriter {
                 state.addValue(HeaderField.CHANGE_SEQUENCE, 1),
                 localAttributes);
         return new Document(key, metadata, content == null ? Content.EMPTY : content);
+    }
+
+    // Invariant: every change of a document's content takes a new change sequence.
+    private boolean isCommitted(DocumentMetadata current) {
+        return current.changeSequence() <= state.getCommitted().getHeader().getValue(HeaderField.CHANGE_SEQUENCE);
+    }
+
+    private DocumentTable getCommittedDocuments() {
+        return state.getCommitted().getStorage().getDocuments();
     }
 
     private static HeaderField getCountField(boolean isDeleted) {

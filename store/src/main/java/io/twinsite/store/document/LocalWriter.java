@@ -4,6 +4,7 @@ import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.store.api.Condition;
@@ -19,6 +20,7 @@ import io.twinsite.store.shard.StoreCounter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a client's write at the moment when it lands (rules 1 and 6). A failed write has no effect. */
@@ -32,20 +34,24 @@ public final class LocalWriter {
     private final PartitionClock clock;
     private final ConflictWriter conflicts;
     private final BodyEncoder bodyEncoder;
+    private final Predicate<Key> isLost;
 
     private record EditResult(Content content, Attributes localAttributes, boolean isImport) {}
 
+    /** {@code isLost} tests whether a document is damaged and has no intact copy. */
     public LocalWriter(
             LeaderState state,
             DocumentWriter documents,
             PartitionClock clock,
             ConflictWriter conflicts,
-            BodyEncoder bodyEncoder) {
+            BodyEncoder bodyEncoder,
+            Predicate<Key> isLost) {
         this.state = state;
         this.documents = documents;
         this.clock = clock;
         this.conflicts = conflicts;
         this.bodyEncoder = bodyEncoder;
+        this.isLost = isLost;
     }
 
     public Response applyWrite(Request.Write write, long arrivalTimestamp) {
@@ -124,16 +130,36 @@ public final class LocalWriter {
 
     private Response applyEdit(Key key, DocumentMetadata current, Update.Edit edit, long timestamp) {
         long cas = documents.getNextCas(current, timestamp);
-        EditResult result;
         try {
-            result = evaluateEdit(key, current, edit, cas);
+            if (!current.deleted() && edit.needsOnlyMetadata()) {
+                return storeImport(key, current, cas, editLocalAttributes(key, current, edit, cas));
+            }
+            var result = evaluateEdit(key, current, edit, cas);
+            return result.isImport()
+                    ? storeImport(key, current, cas, result.localAttributes())
+                    : storeWrite(key, current, timestamp, result.content(), result.localAttributes());
         } catch (RequestException exception) {
             return exception.getFailure();
         }
-        if (!result.isImport()) {
-            return storeWrite(key, current, timestamp, result.content(), result.localAttributes());
+    }
+
+    // The content matters only if it is lost, which fails the import, or if its attributes may exceed the size limit.
+    private Attributes editLocalAttributes(Key key, DocumentMetadata current, Update.Edit edit, long cas)
+            throws RequestException {
+        if (isLost.test(key)) {
+            var _ = state.getContent(key);
         }
-        var metadata = documents.writeImport(key, current, cas, result.localAttributes());
+        var editor = new AttributeEditor(Attributes.EMPTY, current.localAttributes(), cas);
+        editor.applyEdits(edit.edits());
+        var localAttributes = editor.getLocalAttributes();
+        if (!documents.isContentWithin(key, current, Limits.MAX_ATTRIBUTE_BYTES - localAttributes.getSizeBytes())) {
+            requireAttributeSize(documents.getUserAttributes(key, current), localAttributes);
+        }
+        return localAttributes;
+    }
+
+    private Response storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
+        var metadata = documents.writeImport(key, current, cas, localAttributes);
         state.getContext().countEvent(StoreCounter.IMPORTS);
         return new Response.Written(metadata.version(), cas, metadata.vector());
     }
@@ -154,10 +180,20 @@ public final class LocalWriter {
         }
         var editor = new AttributeEditor(base.userAttributes(), current.localAttributes(), cas);
         editor.applyEdits(edit.edits());
+        requireAttributeSize(editor.getUserAttributes(), editor.getLocalAttributes());
         var content = body == null
                 ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
                 : bodyEncoder.encodeContent(
                         Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
+    }
+
+    private static void requireAttributeSize(Attributes userAttributes, Attributes localAttributes)
+            throws RequestException {
+        var failure = RequestValidator.validateAttributeSize(
+                (long) userAttributes.getSizeBytes() + localAttributes.getSizeBytes());
+        if (failure != null) {
+            throw new RequestException(failure);
+        }
     }
 }

@@ -16,11 +16,14 @@ import io.twinsite.store.api.Update;
 import io.twinsite.store.testing.Requests;
 import io.twinsite.store.testing.TestSite;
 import io.twinsite.store.testing.TestStream;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttributeTest {
     private static final Key KEY = Key.of("pallet-7");
@@ -138,5 +141,32 @@ class AttributeTest {
                         .getFailure()
                         .message())
                 .contains("attribute_bytes=", "limit=65536");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsUserAttributesTowardLimitOfImport(boolean isCommitted) {
+        String json = "\"" + "x".repeat(40_000) + "\"";
+        east.submitRequest(createEdit(KEY, AttributeEdit.ofUpsert("user", json)));
+        if (isCommitted) {
+            east.runUntilIdle();
+            east.flushEngines();
+        }
+
+        var reply = east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_local", json)));
+
+        assertThat(reply.getFailure().message()).contains("attribute_bytes=80022", "limit=65536");
+    }
+
+    @Test
+    void importsDocumentWhoseBodyExceedsAttributeLimit() {
+        String body = new BigInteger(1 << 20, new Random(1)).toString(16);
+        var written = east.putDocument(KEY, body);
+
+        var imported = east.executeRequest(createImport(KEY, null, Condition.ofCas(written.cas())))
+                .getWritten();
+
+        assertThat(imported.version()).isEqualTo(written.version());
+        assertThat(east.getBody(KEY)).isEqualTo(body);
     }
 }
