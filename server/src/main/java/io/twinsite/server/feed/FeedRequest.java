@@ -48,8 +48,8 @@ record FeedRequest(
                 parameters.getDuration("heartbeat", Duration.ZERO, Duration.ofHours(1)));
     }
 
-    static String formatCursor(int partition, ChangeCursor cursor) {
-        return partition + "." + cursor;
+    static void appendCursor(StringBuilder text, int partition, ChangeCursor cursor) {
+        cursor.appendTo(text.append(partition).append('.'));
     }
 
     private static Set<Integer> parsePartitions(String text, int partitionCount) {

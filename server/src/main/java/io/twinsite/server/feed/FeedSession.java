@@ -1,8 +1,6 @@
 package io.twinsite.server.feed;
 
-import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.LeaderRouter.Policy;
@@ -35,6 +33,7 @@ final class FeedSession {
 
     private final FeedReader reader;
     private final FeedRequest request;
+    private final ChangeEncoder encoder = new ChangeEncoder();
     private final Set<Integer> partitions;
     private final Map<Integer, ChangeCursor> cursors;
     private SiteResults<FeedReader.Result> poll;
@@ -134,20 +133,21 @@ final class FeedSession {
 
     // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
     private void writePage(LineStream stream, int partition, ChangePage page) {
-        List<Change> changes = page.changes().stream()
-                .filter(change -> request.kinds().contains(change.kind()))
-                .toList();
-        for (int index = 0; index < changes.size(); index++) {
-            Change change = changes.get(index);
-            ChangeCursor cursor = index == changes.size() - 1 ? page.nextCursor() : change.cursor();
-            stream.writeLine(new ChangeJson(
-                    partition,
-                    FeedRequest.formatCursor(partition, cursor),
-                    change.key().toString(),
-                    ChangeJson.Kind.valueOf(change.kind().name()),
-                    VersionJson.fromVersion(change.version()),
-                    change.cas(),
-                    change.coalesced()));
+        List<Change> changes = page.changes();
+        int lastIndex = changes.size() - 1;
+        while (lastIndex >= 0 && !isRequested(changes.get(lastIndex))) {
+            lastIndex--;
         }
+        for (int index = 0; index <= lastIndex; index++) {
+            Change change = changes.get(index);
+            if (isRequested(change)) {
+                ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
+                stream.generateLine(generator -> encoder.writeChange(generator, partition, cursor, change));
+            }
+        }
+    }
+
+    private boolean isRequested(Change change) {
+        return request.kinds().contains(change.kind());
     }
 }

@@ -24,6 +24,12 @@ public final class LineStream {
     private final JsonGenerator generator;
     private final SequenceWriter values;
 
+    /** Writes one JSON value. */
+    @FunctionalInterface
+    public interface ValueWriter {
+        void writeValue(JsonGenerator generator) throws IOException;
+    }
+
     LineStream(Channel channel) {
         this.channel = channel;
         try {
@@ -40,8 +46,13 @@ public final class LineStream {
     }
 
     public void writeLine(Object value) {
+        generateLine(_ -> values.write(value));
+    }
+
+    /** Like {@link #writeLine}, for a line that has no object. */
+    public void generateLine(ValueWriter writer) {
         try {
-            values.write(value);
+            writer.writeValue(generator);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -57,11 +57,22 @@ public record ChangeCursor(long sequence, long scanEndSequence, String scanPosit
         return !scanPosition.isEmpty();
     }
 
+    /** Appends the result of {@link #toString} to {@code text}, and returns {@code text}. */
+    public StringBuilder appendTo(StringBuilder text) {
+        text.append(sequence);
+        if (scanEndSequence != 0) {
+            text.append('-').append(scanEndSequence);
+        }
+        if (isScanning()) {
+            text.append('-').append(scanPosition);
+        }
+        return streamId == StreamOffer.INITIAL_STREAM_ID
+                ? text
+                : text.append('_').append(Long.toHexString(streamId));
+    }
+
     @Override
     public String toString() {
-        return sequence
-                + (scanEndSequence == 0 ? "" : "-" + scanEndSequence)
-                + (isScanning() ? "-" + scanPosition : "")
-                + (streamId == StreamOffer.INITIAL_STREAM_ID ? "" : "_" + Long.toHexString(streamId));
+        return appendTo(new StringBuilder()).toString();
     }
 }

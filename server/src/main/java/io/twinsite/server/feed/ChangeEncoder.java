@@ -1,0 +1,85 @@
+package io.twinsite.server.feed;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.twinsite.model.Key;
+import io.twinsite.store.api.Change;
+import io.twinsite.store.api.ChangeCursor;
+import java.io.IOException;
+
+/** Writes a change in the format of {@link io.twinsite.protocol.http.ChangeJson}, without objects or strings. */
+final class ChangeEncoder {
+    private static final SerializableString PARTITION = new SerializedString("partition");
+    private static final SerializableString CURSOR = new SerializedString("cursor");
+    private static final SerializableString KEY = new SerializedString("key");
+    private static final SerializableString KIND = new SerializedString("kind");
+    private static final SerializableString VERSION = new SerializedString("version");
+    private static final SerializableString TIMESTAMP = new SerializedString("timestamp");
+    private static final SerializableString SITE = new SerializedString("site");
+    private static final SerializableString CAS = new SerializedString("cas");
+    private static final SerializableString COALESCED = new SerializedString("coalesced");
+
+    /** Exceeds the longest cursor. */
+    private static final int MAX_TEXT_LENGTH = 128;
+
+    private final StringBuilder text = new StringBuilder(MAX_TEXT_LENGTH);
+    private final char[] characters = new char[MAX_TEXT_LENGTH];
+
+    /** {@code cursor} replaces that of {@code change}. */
+    void writeChange(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) throws IOException {
+        generator.writeStartObject();
+        generator.writeFieldName(PARTITION);
+        generator.writeNumber(partition);
+        generator.writeFieldName(CURSOR);
+        FeedRequest.appendCursor(text, partition, cursor);
+        flushText(generator);
+        generator.writeFieldName(KEY);
+        writeKey(generator, change.key());
+        generator.writeFieldName(KIND);
+        generator.writeString(getKindName(change.kind()));
+        generator.writeFieldName(VERSION);
+        generator.writeStartObject();
+        writeDecimalField(generator, TIMESTAMP, change.version().timestamp());
+        generator.writeFieldName(SITE);
+        generator.writeString(change.version().site().getName());
+        generator.writeEndObject();
+        writeDecimalField(generator, CAS, change.cas());
+        generator.writeFieldName(COALESCED);
+        generator.writeBoolean(change.coalesced());
+        generator.writeEndObject();
+    }
+
+    private void writeDecimalField(JsonGenerator generator, SerializableString name, long value) throws IOException {
+        generator.writeFieldName(name);
+        text.append(value);
+        flushText(generator);
+    }
+
+    private void flushText(JsonGenerator generator) throws IOException {
+        int length = text.length();
+        text.getChars(0, length, characters, 0);
+        text.setLength(0);
+        generator.writeString(characters, 0, length);
+    }
+
+    // A key may be invalid UTF-8, which only decoding replaces.
+    private static void writeKey(JsonGenerator generator, Key key) throws IOException {
+        byte[] bytes = key.getBytes();
+        for (byte value : bytes) {
+            if (value < 0) {
+                generator.writeString(key.toString());
+                return;
+            }
+        }
+        generator.writeUTF8String(bytes, 0, bytes.length);
+    }
+
+    private static String getKindName(Change.Kind kind) {
+        return switch (kind) {
+            case PUT -> "put";
+            case DELETE -> "delete";
+            case IMPORT -> "import";
+        };
+    }
+}
