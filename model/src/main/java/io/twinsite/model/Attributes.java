@@ -13,8 +13,8 @@ public final class Attributes {
 
     private static final int NOT_FOUND = -1;
 
-    /** Two length prefixes, for each of which a {@link ByteWriter} reserves the longest varint. */
-    private static final int MAX_PREFIX_BYTES = 20;
+    /** The two length prefixes of a name and a value of up to 127 bytes each. */
+    private static final int MIN_PREFIX_BYTES = 2;
 
     /** Pairs of length-prefixed UTF-8 names and values, in the order of {@link String#compareTo} on the names. */
     private final byte[] encoded;
@@ -76,12 +76,14 @@ public final class Attributes {
         int startOffset = offset == NOT_FOUND ? findInsertionOffset(name) : offset;
         int endOffset = offset == NOT_FOUND ? startOffset : getEndOffset(offset);
         int retainedBytes = encoded.length - (endOffset - startOffset);
-        var writer = new ByteWriter(retainedBytes + name.length() + json.length() + MAX_PREFIX_BYTES);
+        var writer = new ByteWriter(retainedBytes + name.length() + json.length() + MIN_PREFIX_BYTES);
         writer.writeRaw(encoded, 0, startOffset);
         writer.writeString(name);
         writer.writeString(json);
         writer.writeRaw(encoded, endOffset, encoded.length - endOffset);
-        return new Attributes(writer.toByteArray());
+        // A typical attribute fills the initial capacity exactly, and needs no second copy.
+        return new Attributes(
+                writer.getBuffer().length == writer.getSize() ? writer.getBuffer() : writer.toByteArray());
     }
 
     public Attributes withoutAttribute(String name) {

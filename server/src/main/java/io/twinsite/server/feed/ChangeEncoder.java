@@ -7,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.store.api.Change;
 import io.twinsite.store.api.ChangeCursor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Writes a change in the format of {@link io.twinsite.protocol.http.ChangeJson}, without objects or strings. */
 final class ChangeEncoder {
@@ -27,7 +28,16 @@ final class ChangeEncoder {
     private final char[] characters = new char[MAX_TEXT_LENGTH];
 
     /** {@code cursor} replaces that of {@code change}. */
-    void writeChange(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) throws IOException {
+    void writeChange(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) {
+        try {
+            writeObject(generator, partition, cursor, change);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void writeObject(JsonGenerator generator, int partition, ChangeCursor cursor, Change change)
+            throws IOException {
         generator.writeStartObject();
         generator.writeFieldName(PARTITION);
         generator.writeNumber(partition);

@@ -142,7 +142,8 @@ final class FeedSession {
             Change change = changes.get(index);
             if (isRequested(change)) {
                 ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
-                stream.generateLine(generator -> encoder.writeChange(generator, partition, cursor, change));
+                encoder.writeChange(stream.getGenerator(), partition, cursor, change);
+                stream.endLine();
             }
         }
     }

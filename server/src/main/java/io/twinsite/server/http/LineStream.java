@@ -24,12 +24,6 @@ public final class LineStream {
     private final JsonGenerator generator;
     private final SequenceWriter values;
 
-    /** Writes one JSON value. */
-    @FunctionalInterface
-    public interface ValueWriter {
-        void writeValue(JsonGenerator generator) throws IOException;
-    }
-
     LineStream(Channel channel) {
         this.channel = channel;
         try {
@@ -46,17 +40,17 @@ public final class LineStream {
     }
 
     public void writeLine(Object value) {
-        generateLine(_ -> values.write(value));
-    }
-
-    /** Like {@link #writeLine}, for a line that has no object. */
-    public void generateLine(ValueWriter writer) {
         try {
-            writer.writeValue(generator);
+            values.write(value);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
         endLine();
+    }
+
+    /** Returns the generator of the current line, to which the caller writes one value before {@link #endLine}. */
+    public JsonGenerator getGenerator() {
+        return generator;
     }
 
     /** Writes a line terminator, which by itself makes an empty line. */
