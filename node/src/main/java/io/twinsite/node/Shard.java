@@ -140,7 +140,7 @@ public final class Shard implements AutoCloseable {
      */
     public boolean prefetchDocument(Request request, Runnable onLoaded) {
         Key key = request.key();
-        boolean includesContent = !(request instanceof Request.Write write) || write.update() instanceof Update.Edit;
+        boolean includesContent = !(request instanceof Request.Write write) || (write.update() instanceof Update.Edit edit && !edit.needsOnlyMetadata());
         Partition partition = partitions[key.getPartition(partitions.length)];
         return partition != null
                 && partition.isAcceptingRequests()

@@ -48,6 +48,11 @@ public final class LineStream {
         endLine();
     }
 
+    /** Returns the generator of the current line, to which the caller writes one value before {@link #endLine}. */
+    public JsonGenerator getGenerator() {
+        return generator;
+    }
+
     /** Writes a line terminator, which by itself makes an empty line. */
     public void endLine() {
         try {

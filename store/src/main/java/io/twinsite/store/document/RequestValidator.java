@@ -55,8 +55,11 @@ public final class RequestValidator {
 
     private static @Nullable Failure validateEdit(Update.Edit update, Condition condition) {
         var edits = update.edits();
-        var failure = validateAttributeSize(
-                edits.stream().mapToLong(edit -> edit.json().length()).sum());
+        long jsonLength = 0;
+        for (int index = 0; index < edits.size(); index++) {
+            jsonLength += edits.get(index).json().length();
+        }
+        var failure = validateAttributeSize(jsonLength);
         for (int index = 0; failure == null && index < edits.size(); index++) {
             failure = validateAttributeEdit(edits.get(index), index);
         }

@@ -101,7 +101,7 @@ public final class DamageGuard {
                 : new Response.Failure(ErrorCode.OVERLOADED, "the document is being repaired; retry later: key=" + key);
     }
 
-    private boolean isLost(Key key) {
+    public boolean isLost(Key key) {
         return records.isLost(ScanOrder.getPosition(key));
     }
 
