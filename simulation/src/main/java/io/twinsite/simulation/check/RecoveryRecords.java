@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -8,6 +9,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.ChangeCursor;
 import io.twinsite.store.api.ChangePage;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 /**
  * Rule 10: if a write of an emptied or restored site replaces a document that this site has not held since its latest
  * loss, that document has a conflict record. What the site has held is read from its replicas' change feeds.
+ * No record has the reason {@code recovery} before the first disaster.
  */
 final class RecoveryRecords implements Invariant {
     private final SimulatedCluster cluster;
@@ -36,7 +39,9 @@ final class RecoveryRecords implements Invariant {
         this.history = history;
     }
 
+    /** Must run before the history records the disaster. */
     void recordDisaster() {
+        checkNoRecordBeforeDisaster();
         heldVersions.forEach(
                 (key, versions) -> getVersions(earlierVersions, key).addAll(versions));
         heldVersions.clear();
@@ -49,19 +54,40 @@ final class RecoveryRecords implements Invariant {
         }
         try {
             readChanges(replica);
-        } catch (DamagedDocumentException _) {
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
             cluster.getScheduler().addCoverage("feed.damaged_pages", 1);
         }
     }
 
     @Override
     public void onQuiescence() {
+        checkNoRecordBeforeDisaster();
         if (history.areBothSitesIntact() || history.isLatestDisaster(Disaster.Kind.PARTIAL)) {
             return;
         }
         history.listDocumentIds().stream()
                 .filter(id -> history.isIntact(id.site()))
                 .forEach(this::checkReplacements);
+    }
+
+    private void checkNoRecordBeforeDisaster() {
+        if (history.areBothSitesIntact()) {
+            cluster.getGroups().forEach(group -> cluster.findLeader(group).ifPresent(this::checkNoRecoveryReason));
+        }
+    }
+
+    private void checkNoRecoveryReason(Replica leader) {
+        try {
+            for (ConflictRecord conflict : leader.listConflicts()) {
+                Violation.checkThat(
+                        conflict.reason() != ConflictRecord.Reason.RECOVERY,
+                        "rule 10: a record has the reason recovery although no site went backward",
+                        leader,
+                        conflict);
+            }
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
+            cluster.getScheduler().addCoverage("conflicts.damaged_reads", 1);
+        }
     }
 
     private void readChanges(Replica replica) {

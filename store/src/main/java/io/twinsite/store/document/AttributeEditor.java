@@ -28,13 +28,13 @@ final class AttributeEditor {
             .build();
 
     private final long newCas;
-    private Attributes userAttributes;
-    private Attributes localAttributes;
+    private final MutableAttributes userAttributes;
+    private final MutableAttributes localAttributes;
     private int editIndex;
 
     AttributeEditor(Attributes userAttributes, Attributes localAttributes, long newCas) {
-        this.userAttributes = userAttributes;
-        this.localAttributes = localAttributes;
+        this.userAttributes = new MutableAttributes(userAttributes);
+        this.localAttributes = new MutableAttributes(localAttributes);
         this.newCas = newCas;
     }
 
@@ -58,34 +58,25 @@ final class AttributeEditor {
     }
 
     Attributes getUserAttributes() {
-        return userAttributes;
+        return userAttributes.toAttributes();
     }
 
     Attributes getLocalAttributes() {
-        return localAttributes;
+        return localAttributes.toAttributes();
     }
 
     private void applyEdit(AttributeEdit edit) throws RequestException, JsonProcessingException {
         var names = AttributePath.parse(edit.path());
-        if (Attributes.isLocalName(names.getFirst())) {
-            localAttributes = editAttributes(localAttributes, names, edit);
-        } else {
-            userAttributes = editAttributes(userAttributes, names, edit);
-        }
-    }
-
-    private Attributes editAttributes(Attributes attributes, List<String> names, AttributeEdit edit)
-            throws RequestException, JsonProcessingException {
         String name = names.getFirst();
+        var attributes = Attributes.isLocalName(name) ? localAttributes : userAttributes;
         if (names.size() > 1) {
-            return attributes.withAttribute(name, editField(attributes.findJson(name), names, edit));
+            attributes.setJson(name, editField(attributes.findJson(name), names, edit));
+            return;
         }
         if (edit.operation() != Operation.UPSERT) {
-            checkExistence(attributes.containsName(name), edit);
+            checkExistence(attributes.findJson(name) != null, edit);
         }
-        return edit.operation() == Operation.REMOVE
-                ? attributes.withoutAttribute(name)
-                : attributes.withAttribute(name, expandValue(edit));
+        attributes.setJson(name, edit.operation() == Operation.REMOVE ? null : expandValue(edit));
     }
 
     private String editField(@Nullable String attributeJson, List<String> names, AttributeEdit edit)
