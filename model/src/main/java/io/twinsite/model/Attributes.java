@@ -56,10 +56,6 @@ public final class Attributes {
         return jsonByName;
     }
 
-    public boolean containsName(String name) {
-        return findEntryOffset(name) != NOT_FOUND;
-    }
-
     public @Nullable String findJson(String name) {
         int offset = findEntryOffset(name);
         if (offset == NOT_FOUND) {

@@ -20,7 +20,6 @@ class AttributesTest {
         for (int editIndex = 0; editIndex < 2000; editIndex++) {
             String name = NAMES.get(random.nextInt(NAMES.size()));
             assertThat(attributes.findJson(name)).isEqualTo(expected.get(name));
-            assertThat(attributes.containsName(name)).isEqualTo(expected.containsKey(name));
             if (random.nextBoolean()) {
                 String json = "\"" + "é".repeat(random.nextInt(100)) + "\"";
                 expected.put(name, json);

@@ -18,7 +18,9 @@ import io.twinsite.store.testing.TestSite;
 import io.twinsite.store.testing.TestStream;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +132,22 @@ class AttributeTest {
         assertThat(failure.code()).isEqualTo(expectedCode);
         assertThat(failure.editIndex()).isEqualTo(1);
         assertThat(east.getMetadata(KEY).cas()).isEqualTo(original.cas());
+    }
+
+    @Test
+    void appliesLongSequenceOfEditsInOrder() {
+        var edits = new ArrayList<AttributeEdit>();
+        for (int index = 0; index < 100; index++) {
+            edits.add(AttributeEdit.ofUpsert("_a" + index + ".index", Integer.toString(index)));
+            if (index > 1) {
+                edits.add(AttributeEdit.ofRemove("_a" + (index - 1)));
+            }
+        }
+
+        east.executeRequest(createEdit(KEY, edits.toArray(AttributeEdit[]::new)));
+
+        assertThat(east.getMetadata(KEY).localAttributes().toMap())
+                .isEqualTo(Map.of("_a0", "{\"index\":0}", "_a99", "{\"index\":99}"));
     }
 
     @Test
