@@ -77,6 +77,12 @@ public final class ByteReader {
         return readRaw(readVarInt());
     }
 
+    /** Returns whether the result of {@link #readBytes} equals {@code expected}, without copying it. */
+    public boolean readAndCompareBytes(byte[] expected) {
+        int offset = skipBytes(readVarInt());
+        return Arrays.equals(buffer, offset, position, expected, 0, expected.length);
+    }
+
     public String readString() {
         return new String(readBytes(), StandardCharsets.UTF_8);
     }
@@ -91,6 +97,11 @@ public final class ByteReader {
         requireBytes(length);
         position += length;
         return position - length;
+    }
+
+    /** Returns the array that {@link #getPosition} refers to. */
+    public byte[] getBuffer() {
+        return buffer;
     }
 
     public int getPosition() {

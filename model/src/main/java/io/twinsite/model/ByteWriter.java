@@ -42,6 +42,11 @@ public final class ByteWriter {
         size += Integer.BYTES;
     }
 
+    /** Overwrites four bytes that were already written. */
+    public void setInt(int offset, int value) {
+        INT_VIEW.set(buffer, offset, value);
+    }
+
     public void writeLong(long value) {
         reserveBytes(Long.BYTES);
         LONG_VIEW.set(buffer, size, value);
@@ -90,6 +95,12 @@ public final class ByteWriter {
 
     public byte[] toByteArray() {
         return Arrays.copyOf(buffer, size);
+    }
+
+    /** Removes the first {@code byteCount} bytes, and moves the others to the start. */
+    public void removePrefix(int byteCount) {
+        System.arraycopy(buffer, byteCount, buffer, 0, size - byteCount);
+        size -= byteCount;
     }
 
     public void clear() {

@@ -32,9 +32,14 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
     }
 
     public void writeTo(ByteWriter writer) {
+        writeWithBody(body, writer);
+    }
+
+    /** Writes this content with {@code newBody} in place of its body. */
+    public void writeWithBody(byte[] newBody, ByteWriter writer) {
         writer.writeVarLong(Integer.toUnsignedLong(Integer.reverseBytes(flags)));
         writer.writeVarLong(encoding);
-        writer.writeBytes(body);
+        writer.writeBytes(newBody);
         userAttributes.writeTo(writer);
     }
 

@@ -35,6 +35,17 @@ public record DocumentMetadata(
                 Attributes.readFrom(reader));
     }
 
+    /** Advances {@code reader} as {@link #readFrom} does, without copying the attributes. */
+    public static void skipEncoding(ByteReader reader) {
+        VersionVector.readFrom(reader);
+        Site.fromId(reader.readByte());
+        reader.readVarLong();
+        reader.readBoolean();
+        reader.readVarLong();
+        reader.readVarLong();
+        reader.skipBytes(reader.readVarInt());
+    }
+
     public void writeTo(ByteWriter writer) {
         vector.writeTo(writer);
         writer.writeByte(version.site().getId());

@@ -79,6 +79,27 @@ public record Mutation(
         }
     }
 
+    /** Returns the entry for the local write that produced {@code document}. */
+    public static Mutation ofWrite(long sequence, Document document, long createdMillis) {
+        var metadata = document.metadata();
+        return new Mutation(
+                sequence,
+                getWriteKind(metadata.deleted()),
+                document.key(),
+                metadata.version(),
+                metadata.vector(),
+                document.content(),
+                createdMillis);
+    }
+
+    /** Writes the encoding of the result of {@link #ofWrite}, without decoding {@code document}. */
+    public static void encodeWrite(long sequence, EncodedDocument document, long createdMillis, ByteWriter writer) {
+        writer.writeVarLong(sequence);
+        writer.writeByte(getWriteKind(document.isDeleted()).getCode());
+        document.writeReplicatedFields(writer);
+        writer.writeVarLong(createdMillis);
+    }
+
     public static Mutation readFrom(ByteReader reader) {
         return new Mutation(
                 reader.readVarLong(),
@@ -117,5 +138,14 @@ public record Mutation(
     /** Returns the approximate encoded size, which flow control and disk budgets count. */
     public int getSizeBytes() {
         return METADATA_BYTES + key.getBytes().length + content.getSizeBytes();
+    }
+
+    /** Returns the {@link #getSizeBytes()} of the result of {@link #ofWrite}. */
+    public static int getSizeBytes(EncodedDocument document) {
+        return METADATA_BYTES + document.getKey().getBytes().length + document.getContentBytes();
+    }
+
+    private static Kind getWriteKind(boolean isDeleted) {
+        return isDeleted ? Kind.DELETE : Kind.PUT;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,35 @@ class EncodingTest {
         assertCodec(new Document(KEY, metadata, CONTENT), Document::writeTo, Document::readFrom);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesEncodedDocumentAsItsDecodedFormWouldEncode(boolean isDeleted) {
+        var vector = new VersionVector(7, 8);
+        var metadata = new DocumentMetadata(VERSION, vector, isDeleted, VERSION.timestamp() + 3, 11, ATTRIBUTES);
+        var document = new Document(KEY, metadata, CONTENT);
+        var mutation = Mutation.ofWrite(9, document, 5);
+        var view = new EncodedDocument();
+
+        view.wrapDocument(new ByteReader(encodeBytes(document::writeTo)));
+
+        assertThat(encodeBytes(writer -> Mutation.encodeWrite(9, view, 5, writer)))
+                .isEqualTo(encodeBytes(mutation::writeTo));
+        assertThat(Mutation.getSizeBytes(view)).isEqualTo(mutation.getSizeBytes());
+        assertThat(encodeBytes(view::writeWithoutBody))
+                .isEqualTo(encodeBytes(new Document(KEY, metadata, CONTENT.withBody(new byte[0]))::writeTo));
+        assertThat(view.decodeMetadataWithoutAttributes())
+                .isEqualTo(new DocumentMetadata(VERSION, vector, isDeleted, metadata.cas(), 11, Attributes.EMPTY));
+        assertCodec(document, Document::writeTo, reader -> {
+            view.wrapDocument(reader);
+            return view.decodeDocument();
+        });
+        assertCodec(document, Document::writeTo, reader -> {
+            Key key = Key.readFrom(reader);
+            DocumentMetadata.skipEncoding(reader);
+            return new Document(key, metadata, Content.readFrom(reader));
+        });
+    }
+
     @Test
     void refusesLengthBeyondInputBeforeAllocating() {
         var writer = new ByteWriter();
@@ -66,6 +96,12 @@ class EncodingTest {
 
         assertThatThrownBy(new ByteReader(writer.toByteArray())::readBytes).isInstanceOf(MalformedDataException.class);
         assertThatThrownBy(new ByteReader(writer.toByteArray())::readLongs).isInstanceOf(MalformedDataException.class);
+    }
+
+    private static byte[] encodeBytes(Consumer<ByteWriter> encoder) {
+        var writer = new ByteWriter();
+        encoder.accept(writer);
+        return writer.toByteArray();
     }
 
     /** Asserts that {@code value} survives a round trip, and that every truncated encoding is refused. */

@@ -3,6 +3,7 @@ package io.twinsite.storage;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,6 +28,15 @@ public interface DocumentTable {
 
     /** Replaces the metadata of {@code key} and keeps its content, which is empty if the key was absent. */
     void putMetadata(Key key, DocumentMetadata metadata);
+
+    /** Like {@link #putDocument}, or like {@link #putMetadata} if {@code document} has no content. */
+    default void putEncoded(EncodedDocument document) {
+        if (document.hasContent()) {
+            putDocument(document.decodeDocument());
+        } else {
+            putMetadata(document.getKey(), document.decodeMetadata());
+        }
+    }
 
     /** Removes {@code key} without leaving a tombstone. Does nothing if it is absent. */
     void removeDocument(Key key);

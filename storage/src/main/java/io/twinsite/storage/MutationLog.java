@@ -1,5 +1,6 @@
 package io.twinsite.storage;
 
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
 import java.util.List;
 
@@ -10,6 +11,9 @@ import java.util.List;
 public interface MutationLog {
     /** Appends the successor of the last entry. An empty log accepts any sequence. */
     void appendMutation(Mutation mutation);
+
+    /** Like {@link #appendMutation} with the result of {@link Mutation#ofWrite}. */
+    void appendWrite(long sequence, EncodedDocument document, long createdMillis);
 
     /**
      * Returns consecutive entries from {@code max(fromSequence, getFirstSequence())}, ending with the one that brings

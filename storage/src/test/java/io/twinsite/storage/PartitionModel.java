@@ -3,9 +3,12 @@ package io.twinsite.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -45,6 +48,23 @@ public final class PartitionModel {
                 key,
                 new DocumentMetadata(version, vector, false, timestamp, timestamp, attributes),
                 Content.ofRaw(0, body));
+    }
+
+    /** Returns a view of {@code document}, or of its key and metadata, in the middle of a buffer. */
+    public static EncodedDocument encodeDocument(Document document, boolean includesContent) {
+        var writer = new ByteWriter();
+        writer.writeInt(-1);
+        document.writeTo(writer);
+        writer.writeInt(-1);
+        var reader = new ByteReader(writer.toByteArray());
+        reader.readInt();
+        var view = new EncodedDocument();
+        if (includesContent) {
+            view.wrapDocument(reader);
+        } else {
+            view.wrapMetadata(reader);
+        }
+        return view;
     }
 
     public static List<Document> scanAllPages(LongFunction<DocumentPage> pageReader) {
@@ -134,12 +154,20 @@ public final class PartitionModel {
                 documents.remove(key);
             }
             case 1, 2 -> {
-                table.putMetadata(key, document.metadata());
+                if (isAppliedAsBytes(document)) {
+                    table.putEncoded(encodeDocument(document, false));
+                } else {
+                    table.putMetadata(key, document.metadata());
+                }
                 Content content = previous == null ? Content.EMPTY : previous.content();
                 documents.put(key, new Document(key, document.metadata(), content));
             }
             default -> {
-                table.putDocument(document);
+                if (isAppliedAsBytes(document)) {
+                    table.putEncoded(encodeDocument(document, true));
+                } else {
+                    table.putDocument(document);
+                }
                 documents.put(key, document);
             }
         }
@@ -164,10 +192,19 @@ public final class PartitionModel {
                                 .toList());
             default -> {
                 lastSequence = mutations.isEmpty() && random.nextBoolean() ? random.nextLong(1, 600) : lastSequence + 1;
-                log.appendMutation(createMutation(lastSequence, document));
+                if (isAppliedAsBytes(document)) {
+                    log.appendWrite(lastSequence, encodeDocument(document, true), 1);
+                } else {
+                    log.appendMutation(createMutation(lastSequence, document));
+                }
                 mutations.put(lastSequence, createMutation(lastSequence, document));
             }
         }
+    }
+
+    /** Selects a follower's methods for three quarters of the documents. */
+    private static boolean isAppliedAsBytes(Document document) {
+        return document.metadata().cas() % 4 != 0;
     }
 
     private void changeRecord(RecordTable table, RandomGenerator random) {

@@ -2,6 +2,7 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.MutationLog;
@@ -29,11 +30,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
 
     // Invariant: the entries are, in order, those that only spilledChunks holds, bufferedChunks, and openChunk.
     private final TreeMap<Long, MutationChunk> bufferedChunks = new TreeMap<>();
-    private final List<Mutation> openChunk = new ArrayList<>();
-    private long openChunkBytes;
-
-    /** The sizes of the open chunk's entries by sequence, so that trimming reads none of their objects. */
-    private final int[] openEntryBytes = new int[MutationChunk.MAX_ENTRY_COUNT];
+    private final OpenChunk openChunk = new OpenChunk();
 
     /** The closed chunk that the latest replacements changed. It is encoded once, before any other access. */
     private @Nullable List<Mutation> editedChunk;
@@ -54,22 +51,28 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
 
     @Override
     public void appendMutation(Mutation mutation) {
-        if (!tryContinueAt(mutation.sequence())) {
-            throw new IllegalArgumentException("mutation sequences must be consecutive: sequence=%d, lastSequence=%d"
-                    .formatted(mutation.sequence(), getLastSequence()));
-        }
+        requireNextSequence(mutation.sequence());
         int sizeBytes = mutation.getSizeBytes();
         if (sizeBytes >= MutationChunk.MAX_BYTES) {
             // A large body gets a chunk of its own, so that reading its neighbors does not load it.
             closeOpenChunk();
+            bufferedChunks.put(nextSequence, MutationChunk.of(List.of(mutation)));
+        } else {
+            openChunk.addMutation(mutation);
         }
-        openChunk.add(mutation);
-        openChunkBytes += sizeBytes;
-        openEntryBytes[getOpenSlot(nextSequence)] = sizeBytes;
-        addEntryBytes(nextSequence++, sizeBytes);
-        if (openChunk.size() >= MutationChunk.MAX_ENTRY_COUNT || openChunkBytes >= MutationChunk.MAX_BYTES) {
-            closeOpenChunk();
+        finishAppend(sizeBytes);
+    }
+
+    @Override
+    public void appendWrite(long sequence, EncodedDocument document, long createdMillis) {
+        int sizeBytes = Mutation.getSizeBytes(document);
+        if (sizeBytes >= MutationChunk.MAX_BYTES) {
+            appendMutation(Mutation.ofWrite(sequence, document.decodeDocument(), createdMillis));
+            return;
         }
+        requireNextSequence(sequence);
+        openChunk.addWrite(sequence, document, createdMillis);
+        finishAppend(sizeBytes);
     }
 
     /** Makes the positive {@code sequence} the next one if the log is empty, and returns whether it is the next. */
@@ -87,7 +90,9 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         if (page.nextSequence < getFirstOpenSequence()) {
             readClosedChunks(page.nextSequence, page::addEntries);
         }
-        page.addEntries(openChunk);
+        while (page.hasRoom() && page.nextSequence < nextSequence) {
+            page.addEntry(openChunk.getMutation((int) (page.nextSequence - getFirstOpenSequence())));
+        }
         return page.mutations;
     }
 
@@ -97,15 +102,12 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         if (sequence < firstSequence || sequence >= nextSequence) {
             return;
         }
-        boolean isOpen = sequence >= getFirstOpenSequence();
-        List<Mutation> chunk = isOpen ? openChunk : editChunk(sequence);
-        Mutation replaced = chunk.set((int) (sequence - chunk.getFirst().sequence()), mutation);
-        int sizeDelta = mutation.getSizeBytes() - replaced.getSizeBytes();
-        if (isOpen) {
-            openChunkBytes += sizeDelta;
-            openEntryBytes[getOpenSlot(sequence)] += sizeDelta;
+        if (sequence >= getFirstOpenSequence()) {
+            closeOpenChunk();
         }
-        addEntryBytes(sequence, sizeDelta);
+        List<Mutation> chunk = editChunk(sequence);
+        Mutation replaced = chunk.set((int) (sequence - chunk.getFirst().sequence()), mutation);
+        addEntryBytes(sequence, mutation.getSizeBytes() - replaced.getSizeBytes());
     }
 
     @Override
@@ -183,7 +185,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         saveEditedChunk();
         var copy = new BufferedMutationLog(space, spilledChunks.copyOnto(storeSnapshot), new UnflushedBytes());
         copy.bufferedChunks.putAll(bufferedChunks);
-        copy.openChunk.addAll(openChunk);
+        copyOpenChunkTo(copy.bufferedChunks);
         copy.firstSequence = firstSequence;
         copy.nextSequence = nextSequence;
         return copy;
@@ -195,7 +197,6 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         }
         bufferedChunks.clear();
         openChunk.clear();
-        openChunkBytes = 0;
         editedChunk = null;
         firstSequence = sequence;
         nextSequence = sequence;
@@ -208,12 +209,22 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         frozenNextSequence = nextSequence;
     }
 
-    private static int getOpenSlot(long sequence) {
-        return (int) (sequence % MutationChunk.MAX_ENTRY_COUNT);
+    private void requireNextSequence(long sequence) {
+        if (!tryContinueAt(sequence)) {
+            throw new IllegalArgumentException("mutation sequences must be consecutive: sequence=%d, lastSequence=%d"
+                    .formatted(sequence, getLastSequence()));
+        }
+    }
+
+    private void finishAppend(int sizeBytes) {
+        addEntryBytes(nextSequence++, sizeBytes);
+        if (openChunk.isFull()) {
+            closeOpenChunk();
+        }
     }
 
     private long getFirstOpenSequence() {
-        return nextSequence - openChunk.size();
+        return nextSequence - openChunk.getEntryCount();
     }
 
     /** Returns the first retained sequence that is in memory. */
@@ -225,7 +236,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
 
     private int getBufferedEntryBytes(long sequence) {
         return sequence >= getFirstOpenSequence()
-                ? openEntryBytes[getOpenSlot(sequence)]
+                ? openChunk.getEntryBytes((int) (sequence - getFirstOpenSequence()))
                 : bufferedChunks.ceilingEntry(sequence).getValue().getEntryBytes(sequence);
     }
 
@@ -248,23 +259,24 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private void trimBufferedEntries(long fromSequence, long toSequence) {
         long openSequence = getFirstOpenSequence();
         for (long sequence = fromSequence; sequence < toSequence; sequence++) {
-            int sizeBytes = getBufferedEntryBytes(sequence);
-            openChunkBytes -= sequence >= openSequence ? sizeBytes : 0;
-            addEntryBytes(sequence, -sizeBytes);
+            addEntryBytes(sequence, -getBufferedEntryBytes(sequence));
         }
         while (!bufferedChunks.isEmpty() && bufferedChunks.firstKey() < toSequence) {
             bufferedChunks.pollFirstEntry();
         }
         if (toSequence > openSequence) {
-            openChunk.subList(0, (int) (toSequence - openSequence)).clear();
+            openChunk.removeFirstEntries((int) (toSequence - openSequence));
         }
     }
 
     private void closeOpenChunk() {
-        if (!openChunk.isEmpty()) {
-            bufferedChunks.put(getLastSequence(), MutationChunk.of(openChunk));
-            openChunk.clear();
-            openChunkBytes = 0;
+        copyOpenChunkTo(bufferedChunks);
+        openChunk.clear();
+    }
+
+    private void copyOpenChunkTo(TreeMap<Long, MutationChunk> chunks) {
+        if (openChunk.getEntryCount() > 0) {
+            chunks.put(getLastSequence(), openChunk.copyEntries(getFirstOpenSequence()));
         }
     }
 
@@ -359,10 +371,19 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         /** Adds the entries of {@code chunk} from {@link #nextSequence} on, and returns whether there is room for more. */
         boolean addEntries(List<Mutation> chunk) {
             long index = chunk.isEmpty() ? 0 : nextSequence - chunk.getFirst().sequence();
-            for (; remainingBytes > 0 && index < chunk.size(); index++, nextSequence++) {
-                mutations.add(chunk.get((int) index));
-                remainingBytes -= mutations.getLast().getSizeBytes();
+            for (; hasRoom() && index < chunk.size(); index++) {
+                addEntry(chunk.get((int) index));
             }
+            return hasRoom();
+        }
+
+        void addEntry(Mutation mutation) {
+            mutations.add(mutation);
+            remainingBytes -= mutation.getSizeBytes();
+            nextSequence++;
+        }
+
+        boolean hasRoom() {
             return remainingBytes > 0;
         }
     }

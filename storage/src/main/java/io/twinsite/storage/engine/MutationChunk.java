@@ -49,6 +49,12 @@ sealed interface MutationChunk {
         private final int[] entryBytes;
         private final byte[] bytes;
 
+        Encoded(long firstSequence, int[] entryBytes, byte[] bytes) {
+            this.firstSequence = firstSequence;
+            this.entryBytes = entryBytes;
+            this.bytes = bytes;
+        }
+
         private Encoded(List<Mutation> mutations, long sizeBytes) {
             firstSequence = mutations.getFirst().sequence();
             entryBytes = new int[mutations.size()];

@@ -7,10 +7,10 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.storage.segment.NativeMemory;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 
 /**
  * One shard's memory for {@link CachedDocuments}: equal slots, each with one encoded document. It is outside the heap,
@@ -27,6 +27,7 @@ final class CacheSlots implements AutoCloseable {
     private final MemorySegment memory;
     private final ByteWriter writer = new ByteWriter(SLOT_BYTES);
     private final byte[] readBuffer = new byte[SLOT_BYTES];
+    private final EncodedDocument view = new EncodedDocument();
     private int reservedSlotCount;
 
     CacheSlots(int slotCount) {
@@ -49,18 +50,38 @@ final class CacheSlots implements AutoCloseable {
         document.metadata().writeTo(writer);
         int headBytes = writer.getSize();
         document.content().writeTo(writer);
-        if (DOCUMENT_OFFSET + writer.getSize() > SLOT_BYTES) {
-            return false;
+        return tryWriteBytes(slot, writer.getBuffer(), 0, headBytes, writer.getSize());
+    }
+
+    /** Like {@link #tryWriteDocument}. If {@code document} has no content, the slot keeps its own. */
+    boolean tryWriteEncoded(int slot, EncodedDocument document) {
+        if (!document.hasContent()) {
+            return tryReplaceHead(slot, document.getBuffer(), document.getStartOffset(), document.getHeadBytes());
         }
-        long offset = (long) slot * SLOT_BYTES;
-        memory.set(JAVA_SHORT, offset + HEAD_LENGTH_OFFSET, (short) headBytes);
-        memory.set(JAVA_SHORT, offset + DOCUMENT_LENGTH_OFFSET, (short) writer.getSize());
-        MemorySegment.copy(writer.getBuffer(), 0, memory, JAVA_BYTE, offset + DOCUMENT_OFFSET, writer.getSize());
-        return true;
+        return tryWriteBytes(
+                slot,
+                document.getBuffer(),
+                document.getStartOffset(),
+                document.getHeadBytes(),
+                document.getEncodedBytes());
+    }
+
+    /** Like {@link #tryWriteDocument}, with the content that the slot holds. */
+    boolean tryWriteMetadata(int slot, Key key, DocumentMetadata metadata) {
+        writer.clear();
+        key.writeTo(writer);
+        metadata.writeTo(writer);
+        return tryReplaceHead(slot, writer.getBuffer(), 0, writer.getSize());
     }
 
     boolean holdsKey(int slot, Key key) {
-        return Arrays.equals(openReader(slot, HEAD_LENGTH_OFFSET).readBytes(), key.getBytes());
+        return openReader(slot, HEAD_LENGTH_OFFSET).readAndCompareBytes(key.getBytes());
+    }
+
+    /** Returns a view that is valid until the next call of any method. */
+    EncodedDocument viewDocument(int slot) {
+        view.wrapDocument(openReader(slot, DOCUMENT_LENGTH_OFFSET));
+        return view;
     }
 
     DocumentMetadata readMetadata(int slot) {
@@ -80,6 +101,35 @@ final class CacheSlots implements AutoCloseable {
     @Override
     public void close() {
         NativeMemory.freeMemory(memory);
+    }
+
+    private boolean tryWriteBytes(int slot, byte[] source, int sourceOffset, int headBytes, int documentBytes) {
+        if (DOCUMENT_OFFSET + documentBytes > SLOT_BYTES) {
+            return false;
+        }
+        long offset = (long) slot * SLOT_BYTES;
+        setLengths(offset, headBytes, documentBytes);
+        MemorySegment.copy(source, sourceOffset, memory, JAVA_BYTE, offset + DOCUMENT_OFFSET, documentBytes);
+        return true;
+    }
+
+    private boolean tryReplaceHead(int slot, byte[] source, int sourceOffset, int headBytes) {
+        long offset = (long) slot * SLOT_BYTES;
+        int oldHeadBytes = memory.get(JAVA_SHORT, offset + HEAD_LENGTH_OFFSET);
+        int contentBytes = getDocumentBytes(slot) - oldHeadBytes;
+        if (DOCUMENT_OFFSET + headBytes + contentBytes > SLOT_BYTES) {
+            return false;
+        }
+        long headOffset = offset + DOCUMENT_OFFSET;
+        setLengths(offset, headBytes, headBytes + contentBytes);
+        MemorySegment.copy(memory, headOffset + oldHeadBytes, memory, headOffset + headBytes, contentBytes);
+        MemorySegment.copy(source, sourceOffset, memory, JAVA_BYTE, headOffset, headBytes);
+        return true;
+    }
+
+    private void setLengths(long slotOffset, int headBytes, int documentBytes) {
+        memory.set(JAVA_SHORT, slotOffset + HEAD_LENGTH_OFFSET, (short) headBytes);
+        memory.set(JAVA_SHORT, slotOffset + DOCUMENT_LENGTH_OFFSET, (short) documentBytes);
     }
 
     private ByteReader openReader(int slot, int lengthOffset) {

@@ -1,8 +1,8 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.StoredDocument;
@@ -78,7 +78,13 @@ final class CachedDocuments implements Documents {
 
     @Override
     public void putDocument(Document document) {
-        storeDocument(document, findSlot(document.key()) != MISS);
+        Key key = document.key();
+        if (admitKey(key) && slots.tryWriteDocument(firstSlot + getHomeSlot(key), document)) {
+            markWritten(key);
+        } else {
+            discardKey(key);
+            backing.putDocument(document);
+        }
     }
 
     @Override
@@ -86,18 +92,32 @@ final class CachedDocuments implements Documents {
         int slot = findSlot(key);
         if (slot == MISS) {
             backing.putMetadata(key, metadata);
+        } else if (admitKey(key) && slots.tryWriteMetadata(firstSlot + slot, key, metadata)) {
+            markWritten(key);
         } else {
-            Content content = slots.readDocument(firstSlot + slot).content();
-            storeDocument(new Document(key, metadata, content), /* isCached= */ true);
+            putDocument(new Document(
+                    key, metadata, slots.readDocument(firstSlot + slot).content()));
+        }
+    }
+
+    @Override
+    public void putEncoded(EncodedDocument document) {
+        Key key = document.getKey();
+        if (!document.hasContent() && findSlot(key) == MISS) {
+            backing.putEncoded(document);
+        } else if (admitKey(key) && slots.tryWriteEncoded(firstSlot + getHomeSlot(key), document)) {
+            markWritten(key);
+        } else if (document.hasContent()) {
+            discardKey(key);
+            backing.putEncoded(document);
+        } else {
+            putMetadata(key, document.decodeMetadata());
         }
     }
 
     @Override
     public void removeDocument(Key key) {
-        int slot = findSlot(key);
-        if (slot != MISS) {
-            discardSlot(slot);
-        }
+        discardKey(key);
         backing.removeDocument(key);
     }
 
@@ -154,22 +174,21 @@ final class CachedDocuments implements Documents {
         backing.clear();
     }
 
-    // A key takes a slot with two consecutive writes to it, so keys that are written once evict nothing.
-    private void storeDocument(Document document, boolean isCached) {
-        Key key = document.key();
+    /**
+     * Records a write, and returns whether it may use the key's slot, which then holds no other dirty document. A key takes
+     * a slot with two consecutive writes to it, so keys that are written once evict nothing.
+     */
+    private boolean admitKey(Key key) {
         int slot = getHomeSlot(key);
         boolean isRepeated = hashes[2 * slot + 1] == key.hashCode();
         hashes[2 * slot + 1] = key.hashCode();
-        if (!isCached && isRepeated) {
+        if (findSlot(key) != MISS) {
+            return true;
+        }
+        if (isRepeated) {
             writeBack(1L << slot);
         }
-        if ((isCached || isRepeated) && tryWriteSlot(slot, document)) {
-            return;
-        }
-        if (isCached) {
-            discardSlot(slot);
-        }
-        backing.putDocument(document);
+        return isRepeated;
     }
 
     private int findSlot(Key key) {
@@ -180,25 +199,25 @@ final class CachedDocuments implements Documents {
         return isHit ? slot : MISS;
     }
 
-    private boolean tryWriteSlot(int slot, Document document) {
-        if (!slots.tryWriteDocument(firstSlot + slot, document)) {
-            return false;
-        }
-        hashes[2 * slot] = document.key().hashCode();
+    private void markWritten(Key key) {
+        int slot = getHomeSlot(key);
+        hashes[2 * slot] = key.hashCode();
         occupiedMask |= 1L << slot;
         dirtyMask |= 1L << slot;
         unflushedBytes.addBytes(slots.getDocumentBytes(firstSlot + slot) / ABSORBED_BYTES_DIVISOR);
-        return true;
     }
 
-    private void discardSlot(int slot) {
-        occupiedMask &= ~(1L << slot);
-        dirtyMask &= ~(1L << slot);
+    private void discardKey(Key key) {
+        int slot = findSlot(key);
+        if (slot != MISS) {
+            occupiedMask &= ~(1L << slot);
+            dirtyMask &= ~(1L << slot);
+        }
     }
 
     private void writeBack(long slotMask) {
         for (long remaining = dirtyMask & slotMask; remaining != 0; remaining &= remaining - 1) {
-            backing.putDocument(slots.readDocument(firstSlot + Long.numberOfTrailingZeros(remaining)));
+            backing.putEncoded(slots.viewDocument(firstSlot + Long.numberOfTrailingZeros(remaining)));
         }
         dirtyMask &= ~slotMask;
     }

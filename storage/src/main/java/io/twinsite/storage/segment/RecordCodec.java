@@ -6,13 +6,13 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ScanOrder;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,8 @@ public final class RecordCodec {
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     private final ByteWriter writer = new ByteWriter();
+    // The writer's buffer, which is only ever replaced by a longer one.
+    private MemorySegment writerView = MemorySegment.NULL;
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
     private final CRC32C crc = new CRC32C();
@@ -52,23 +54,39 @@ public final class RecordCodec {
 
     /** Returns a record's head, which is valid until the next call. The body of {@code content} must follow it. */
     public MemorySegment encodeHead(int partition, Key key, DocumentMetadata metadata, @Nullable Content content) {
-        writer.clear();
-        writer.writeRaw(BLANK_FIXED_FIELDS, 0, FIXED_BYTES);
-        writer.writeVarLong(partition);
+        startHead(partition);
         key.writeTo(writer);
         metadata.writeTo(writer);
         if (content != null) {
-            content.withBody(Content.EMPTY.body()).writeTo(writer);
+            content.writeWithBody(Content.EMPTY.body(), writer);
         }
-        int encodedBytes = writer.getSize();
         byte[] body = (content == null ? Content.EMPTY : content).body();
-        byte[] bytes = writer.getBuffer();
-        var fields = ByteBuffer.wrap(bytes);
-        fields.putInt(HEAD_BYTES_OFFSET, encodedBytes);
-        fields.putInt(BODY_BYTES_OFFSET, body.length);
-        fields.putInt(BODY_CHECKSUM_OFFSET, computeChecksum(body, 0, body.length));
-        fields.putInt(0, computeChecksum(bytes, Integer.BYTES, encodedBytes - Integer.BYTES));
-        return MemorySegment.ofArray(bytes).asSlice(0, encodedBytes);
+        return finishHead(body, 0, body.length);
+    }
+
+    /** Returns the same head for a document that is already encoded. */
+    public MemorySegment encodeHead(int partition, EncodedDocument document) {
+        startHead(partition);
+        document.writeWithoutBody(writer);
+        return finishHead(document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
+    }
+
+    private void startHead(int partition) {
+        writer.clear();
+        writer.writeRaw(BLANK_FIXED_FIELDS, 0, FIXED_BYTES);
+        writer.writeVarLong(partition);
+    }
+
+    private MemorySegment finishHead(byte[] bodyBuffer, int bodyOffset, int bodyLength) {
+        int encodedBytes = writer.getSize();
+        writer.setInt(HEAD_BYTES_OFFSET, encodedBytes);
+        writer.setInt(BODY_BYTES_OFFSET, bodyLength);
+        writer.setInt(BODY_CHECKSUM_OFFSET, computeChecksum(bodyBuffer, bodyOffset, bodyLength));
+        writer.setInt(0, computeChecksum(writer.getBuffer(), Integer.BYTES, encodedBytes - Integer.BYTES));
+        if (writerView.byteSize() != writer.getBuffer().length) {
+            writerView = MemorySegment.ofArray(writer.getBuffer());
+        }
+        return writerView.asSlice(0, encodedBytes);
     }
 
     /** Reads the metadata at {@code location}, and verifies that the record belongs to {@code key}. */
@@ -159,7 +177,7 @@ public final class RecordCodec {
 
     private Content readContentOfHead(Segment segment, long location, Key key) {
         ByteReader head = readHeadOfKey(segment, location, key);
-        DocumentMetadata.readFrom(head);
+        DocumentMetadata.skipEncoding(head);
         return Content.readFrom(head);
     }
 
@@ -167,7 +185,7 @@ public final class RecordCodec {
     private ByteReader readHeadOfKey(Segment segment, long location, Key key) {
         ByteReader head = readIndexedHead(segment, location);
         head.readVarInt();
-        if (!Arrays.equals(head.readBytes(), key.getBytes())) {
+        if (!head.readAndCompareBytes(key.getBytes())) {
             throw segment.reportDamage(Location.getOffset(location));
         }
         return head;

@@ -2,6 +2,7 @@ package io.twinsite.storage.segment;
 
 import io.twinsite.storage.engine.FrozenChanges;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +33,13 @@ public final class SegmentAppender implements AutoCloseable {
 
     /** Returns the record's location. Performs no I/O. */
     public long appendRecord(MemorySegment head, byte[] body) {
+        return appendRecord(head, body, 0, body.length);
+    }
+
+    /** Appends a record whose body is a range of {@code bodyBuffer}. */
+    public long appendRecord(MemorySegment head, byte[] bodyBuffer, int bodyOffset, int bodyBytes) {
         Segment segment = openSegment;
-        if (segment == null || segment.getAppendOffset() + head.byteSize() + body.length > segmentBytes) {
+        if (segment == null || segment.getAppendOffset() + head.byteSize() + bodyBytes > segmentBytes) {
             MemorySegment buffer = spareBuffers.isEmpty()
                     ? NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES)
                     : spareBuffers.pop();
@@ -41,7 +47,11 @@ public final class SegmentAppender implements AutoCloseable {
             openSegment = segment;
             bufferedSegments.add(new BufferedSegment(segment, buffer));
         }
-        return RecordCodec.bindRecord(segment, segment.appendRecord(head, body));
+        MemorySegment data = segment.getData();
+        int offset = segment.getAppendOffset();
+        MemorySegment.copy(head, 0, data, offset, head.byteSize());
+        MemorySegment.copy(bodyBuffer, bodyOffset, data, ValueLayout.JAVA_BYTE, offset + head.byteSize(), bodyBytes);
+        return RecordCodec.bindRecord(segment, segment.commitRecord((int) head.byteSize() + bodyBytes));
     }
 
     /** Adds the file writes to {@code flush}. They are synced before the index entries that refer to them commit. */

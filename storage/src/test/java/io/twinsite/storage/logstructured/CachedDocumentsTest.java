@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.storage.PartitionModel;
 import io.twinsite.storage.engine.DocumentBackend.Documents;
 import io.twinsite.storage.engine.KeyValueDocuments;
 import io.twinsite.storage.engine.UnflushedBytes;
@@ -106,6 +107,8 @@ class CachedDocumentsTest {
             table.clear();
         } else if (operation < 100) {
             table.removeDocument(document.key());
+        } else if (operation % 2 == 0) {
+            table.putEncoded(PartitionModel.encodeDocument(document, /* includesContent= */ operation >= 350));
         } else if (operation < 350) {
             table.putMetadata(document.key(), document.metadata());
         } else {

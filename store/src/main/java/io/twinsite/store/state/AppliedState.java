@@ -1,7 +1,9 @@
 package io.twinsite.store.state;
 
+import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.store.api.Change;
@@ -25,6 +27,11 @@ public final class AppliedState {
     /** The current entry's latest write. It is stored late, so that a drain stores only the last of a key's writes. */
     private @Nullable Document unstoredDocument;
 
+    // A follower's counterpart of unstoredDocument, and the document that it is reading. Both are empty between
+    // entries.
+    private EncodedDocument unstoredView = new EncodedDocument();
+    private EncodedDocument currentView = new EncodedDocument();
+
     public AppliedState(int partition, ShardContext context) {
         this.partition = partition;
         this.context = context;
@@ -42,6 +49,7 @@ public final class AppliedState {
     /** Reads the header from storage, after a snapshot replaced the partition or it was cleared. */
     public void reloadHeader() {
         fragments.clear();
+        unstoredView.clear();
         unstoredDocument = null;
         byte[] encodedHeader = storage.getHeader();
         header.copyFrom(new PartitionHeader());
@@ -64,8 +72,9 @@ public final class AppliedState {
             }
         } else {
             while (reader.hasRemaining()) {
-                applyEffect(EntryCodec.readEffect(reader));
+                applyEncodedEffect(reader);
             }
+            currentView.clear();
         }
         flushUnstoredDocument();
         if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
@@ -128,6 +137,48 @@ public final class AppliedState {
         return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
     }
 
+    /** Applies the next effect. Documents go to storage as the leader encoded them. */
+    private void applyEncodedEffect(ByteReader reader) {
+        int code = reader.readByte();
+        switch (code) {
+            case EntryCodec.LOCAL_WRITE -> {
+                currentView.wrapDocument(reader);
+                long sequence = reader.readVarLong();
+                long createdMillis = reader.readVarLong();
+                putCurrentView();
+                storage.getMutationLog().appendWrite(sequence, unstoredView, createdMillis);
+            }
+            case EntryCodec.REPLICATED_WRITE -> {
+                currentView.wrapDocument(reader);
+                putCurrentView();
+            }
+            case EntryCodec.PUT_METADATA -> {
+                currentView.wrapMetadata(reader);
+                boolean isImport = reader.readBoolean();
+                flushUnstoredDocument();
+                storage.getDocuments().putEncoded(currentView);
+                if (isImport) {
+                    recordChange(currentView, Change.Kind.IMPORT);
+                }
+            }
+            default -> applyEffect(EntryCodec.readEffect(code, reader));
+        }
+    }
+
+    private void putCurrentView() {
+        var view = currentView;
+        if (!unstoredView.isEmpty() && !unstoredView.getKey().equals(view.getKey())) {
+            flushUnstoredDocument();
+        }
+        currentView = unstoredView;
+        unstoredView = view;
+        recordChange(view, view.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
+    }
+
+    private void recordChange(EncodedDocument view, Change.Kind kind) {
+        changeFeed.recordChange(view.getKey(), kind, view.decodeMetadataWithoutAttributes());
+    }
+
     private void applyEffect(Effect effect) {
         if (!(effect instanceof Effect.LocalWrite
                 || effect instanceof Effect.ReplicatedWrite
@@ -169,6 +220,13 @@ public final class AppliedState {
         if (document != null) {
             unstoredDocument = null;
             storage.getDocuments().putDocument(document);
+        }
+        if (!unstoredView.isEmpty()) {
+            try {
+                storage.getDocuments().putEncoded(unstoredView);
+            } finally {
+                unstoredView.clear();
+            }
         }
     }
 

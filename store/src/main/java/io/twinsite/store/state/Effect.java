@@ -11,16 +11,7 @@ public sealed interface Effect {
     /** Stores a local write, and appends it to the outbound stream. The entry holds the body once. */
     record LocalWrite(Document document, long sequence, long createdMillis) implements Effect {
         Mutation toMutation() {
-            var metadata = document.metadata();
-            var kind = metadata.deleted() ? Mutation.Kind.DELETE : Mutation.Kind.PUT;
-            return new Mutation(
-                    sequence,
-                    kind,
-                    document.key(),
-                    metadata.version(),
-                    metadata.vector(),
-                    document.content(),
-                    createdMillis);
+            return Mutation.ofWrite(sequence, document, createdMillis);
         }
     }
 

@@ -15,9 +15,9 @@ public final class EntryCodec {
 
     private static final int EFFECT_OVERHEAD_BYTES = 128;
 
-    private static final int LOCAL_WRITE = 1;
-    private static final int REPLICATED_WRITE = 2;
-    private static final int PUT_METADATA = 3;
+    static final int LOCAL_WRITE = 1;
+    static final int REPLICATED_WRITE = 2;
+    static final int PUT_METADATA = 3;
     private static final int REMOVE_DOCUMENT = 4;
     private static final int APPEND_MUTATION = 5;
     private static final int PUT_RECORD = 6;
@@ -68,7 +68,11 @@ public final class EntryCodec {
     }
 
     static Effect readEffect(ByteReader reader) {
-        int code = reader.readByte();
+        return readEffect(reader.readByte(), reader);
+    }
+
+    /** Reads the effect whose {@code code} was just read. */
+    static Effect readEffect(int code, ByteReader reader) {
         return switch (code) {
             case LOCAL_WRITE ->
                 new Effect.LocalWrite(Document.readFrom(reader), reader.readVarLong(), reader.readVarLong());
