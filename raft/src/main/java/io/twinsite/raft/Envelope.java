@@ -16,14 +16,26 @@ record Envelope(int groupId, long historyId, long term, Message message) {
 
     /** Decodes a whole frame body, and throws only {@link io.twinsite.model.MalformedDataException}. */
     static List<Envelope> readAll(ByteReader reader, RaftSettings settings) {
+        if (!reader.hasRemaining()) {
+            return List.of();
+        }
+        Envelope first = readFrom(reader, settings);
+        if (!reader.hasRemaining()) {
+            return List.of(first);
+        }
         var envelopes = new ArrayList<Envelope>();
+        envelopes.add(first);
         while (reader.hasRemaining()) {
-            int groupId = reader.readVarInt();
-            settings.validateGroupId(groupId);
-            long historyId = reader.readLong();
-            long term = LogPosition.readCounter(reader);
-            envelopes.add(new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term)));
+            envelopes.add(readFrom(reader, settings));
         }
         return envelopes;
+    }
+
+    private static Envelope readFrom(ByteReader reader, RaftSettings settings) {
+        int groupId = reader.readVarInt();
+        settings.validateGroupId(groupId);
+        long historyId = reader.readLong();
+        long term = LogPosition.readCounter(reader);
+        return new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term));
     }
 }

@@ -186,15 +186,23 @@ final class MessageCodec {
     private static Append readAppend(ByteReader reader, long term) {
         long commitIndex = LogPosition.readCounter(reader);
         LogPosition previous = LogPosition.readFrom(reader);
-        var entries = new ArrayList<LogEntry>(1);
+        int entryCount = reader.readCount();
+        if (entryCount == 1) {
+            return new Append(previous, commitIndex, List.of(readEntry(reader, previous.term(), term)));
+        }
+        var entries = new ArrayList<LogEntry>();
         long previousTerm = previous.term();
-        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-            var entry = new LogEntry(LogPosition.readCounter(reader), reader.readByte(), reader.readBytes());
-            validateEntry(entry, previousTerm, term);
-            entries.add(entry);
-            previousTerm = entry.term();
+        while (entries.size() < entryCount) {
+            entries.add(readEntry(reader, previousTerm, term));
+            previousTerm = entries.getLast().term();
         }
         return new Append(previous, commitIndex, entries);
+    }
+
+    private static LogEntry readEntry(ByteReader reader, long minTerm, long maxTerm) {
+        var entry = new LogEntry(LogPosition.readCounter(reader), reader.readByte(), reader.readBytes());
+        validateEntry(entry, minTerm, maxTerm);
+        return entry;
     }
 
     private static void validateEntry(LogEntry entry, long minTerm, long maxTerm) {

@@ -5,6 +5,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class MultiRaft {
 
     /** The groups that the next tick visits. */
     private final GroupQueue activeGroups;
+
+    private final IntConsumer delayedEntryApplier =
+            groupId -> openGroup(groupId).applyDelayedEntries();
 
     private boolean wasLeadershipEligible = true;
 
@@ -134,8 +138,7 @@ public final class MultiRaft {
         }
         shard.durability.submitWrites(shard.getNowMillis());
         shard.peers.flush();
-        shard.applyQueue.drainDueGroups(
-                shard.getNowMillis(), groupId -> openGroup(groupId).applyDelayedEntries());
+        shard.applyQueue.drainDueGroups(shard.getNowMillis(), delayedEntryApplier);
     }
 
     /**

@@ -17,6 +17,7 @@ public final class PayloadEncoder {
     private final Site sourceSite;
     private final ByteWriter messages = new ByteWriter();
     private final ByteWriter verbatim = new ByteWriter();
+    private final ByteWriter frame = new ByteWriter();
     private MutationEncoder mutationEncoder;
     private int compressibleFragmentBytes;
 
@@ -71,7 +72,7 @@ public final class PayloadEncoder {
 
     /** Returns the frame and empties this encoder. */
     public byte[] finishFrame(FrameHeader header, SectionCompressor compressor) {
-        var frame = new ByteWriter(getSizeBytes() + MAX_OVERHEAD_BYTES);
+        frame.clear();
         header.writeTo(frame);
         if (shouldCompress()) {
             byte[] compressed = compressor.compressSection(messages.getBuffer(), messages.getSize());

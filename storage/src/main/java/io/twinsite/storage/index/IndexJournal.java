@@ -22,8 +22,10 @@ final class IndexJournal {
     private static final int MIN_CHANGES_PER_CHECKPOINT = 256;
     private static final int INITIAL_CHUNK_BYTES = 16 * IndexEntry.BYTES;
 
-    /** A new buffer for each flush would survive young collections, and fill the old generation. */
-    private static final int MAX_REUSED_CHUNK_BYTES = 32 << 10;
+    // A new buffer for each flush would survive young collections, and fill the old generation. Only a large one that
+    // the last chunk hardly used is released.
+    private static final int MAX_IDLE_CHUNK_BYTES = 32 << 10;
+    private static final int MIN_CHUNK_USE_DIVISOR = 8;
 
     private final KeySpace checkpointSpace;
     private final KeySpace chunkSpace;
@@ -108,8 +110,12 @@ final class IndexJournal {
     }
 
     void freezeChanges(List<FrozenChanges> flush) {
-        if (openChunk.position() > 0) {
+        int chunkBytes = openChunk.position();
+        if (chunkBytes > 0) {
             closeChunk();
+        }
+        if (openChunk.capacity() > Math.max(MAX_IDLE_CHUNK_BYTES, (long) chunkBytes * MIN_CHUNK_USE_DIVISOR)) {
+            openChunk = ByteBuffer.allocate(INITIAL_CHUNK_BYTES);
         }
         pendingWrites.forEach(write -> flush.add(new FrozenChanges(write, () -> {})));
         pendingWrites.clear();
@@ -132,9 +138,7 @@ final class IndexJournal {
         openChunk.get(0, chunk);
         byte[] key = chunkSpace.createKey(openChunkNumber++);
         pendingWrites.add(batch -> batch.putValue(key, chunk));
-        openChunk = openChunk.capacity() <= MAX_REUSED_CHUNK_BYTES
-                ? openChunk.clear()
-                : ByteBuffer.allocate(INITIAL_CHUNK_BYTES);
+        openChunk.clear();
         long requiredChunkNumber = checkpointChunkNumbers[findOldestCheckpoint()];
         while (firstChunkNumber < requiredChunkNumber) {
             byte[] obsoleteKey = chunkSpace.createKey(firstChunkNumber++);

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionIndex implements IndexView, BufferedComponent, AutoCloseable {
     private final SegmentTable segments;
+    private final LongConsumer recordRetainer;
+    private final LongConsumer recordReleaser;
     private final IndexJournal journal;
     private final DamagedPositions damagedPositions = new DamagedPositions();
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
@@ -33,6 +35,8 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     public PartitionIndex(int partition, SegmentTable segments) {
         this.segments = segments;
+        this.recordRetainer = segments::retainRecord;
+        this.recordReleaser = segments::releaseRecord;
         this.journal = new IndexJournal(partition);
         Arrays.setAll(slices, _ -> new IndexSlice());
     }
@@ -81,9 +85,9 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         IndexEntry previous = getSlice(entry.position()).applyEntry(entry);
         journal.appendEntry(entry, slices);
         // Retaining first keeps a segment that both entries refer to from appearing empty.
-        entry.forEachLocation(segments::retainRecord);
+        entry.forEachLocation(recordRetainer);
         if (previous != null) {
-            previous.forEachLocation(segments::releaseRecord);
+            previous.forEachLocation(recordReleaser);
         }
     }
 

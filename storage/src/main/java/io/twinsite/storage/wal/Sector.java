@@ -90,7 +90,11 @@ record Sector(ByteBuffer buffer, int offset, int index) {
     // Including the index detects a sector that was written to the wrong position.
     private int computeChecksum() {
         var crc = new CRC32C();
-        crc.update(getChecksummedBytes());
+        // A slice would be an allocation per sector.
+        int position = buffer.position();
+        int limit = buffer.limit();
+        crc.update(buffer.limit(offset + Disk.SECTOR_BYTES).position(offset + Integer.BYTES));
+        buffer.limit(limit).position(position);
         return (int) crc.getValue() ^ index;
     }
 

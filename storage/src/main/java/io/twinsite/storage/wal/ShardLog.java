@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * batch that {@link #pollDurableBatch} returned. An unknown group has an empty log with first index 1.
  */
 public final class ShardLog {
-    private static final int MAX_SPARE_BATCH_COUNT = 32;
+    /** A slow sync leaves hundreds of batches pending. Discarding them afterwards would fill the old generation. */
+    private static final int MAX_SPARE_BYTES = 16 << 20;
+
     private static final int RELEASED_GROUPS_PER_CALL = 64;
 
     private final int shardIndex;
@@ -24,6 +26,7 @@ public final class ShardLog {
     private WalBatch openBatch;
     private long durableBatchNumber;
     private long pendingBytes;
+    private long spareBytes;
 
     // Once batch releaseBatchNumber is durable, the shard needs no segment below releaseSegment.
     private int releaseSegment;
@@ -135,7 +138,7 @@ public final class ShardLog {
     /** Passes the writes since the previous call to the writer, and returns their batch number, counted from 1. */
     public long submitBatch() {
         WalBatch batch = openBatch;
-        openBatch = spareBatches.isEmpty() ? new WalBatch(shardIndex) : spareBatches.pop();
+        openBatch = takeEmptyBatch();
         pendingBatches.add(batch);
         pendingBytes += batch.getSizeBytes();
         log.enqueueBatch(batch);
@@ -148,7 +151,8 @@ public final class ShardLog {
             WalBatch batch = pendingBatches.remove();
             resolveAddresses(batch, ++durableBatchNumber);
             pendingBytes -= batch.getSizeBytes();
-            if (batch.isReusable() && spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
+            if (batch.isReusable() && spareBytes + batch.getCapacityBytes() <= MAX_SPARE_BYTES) {
+                spareBytes += batch.getCapacityBytes();
                 batch.clear();
                 spareBatches.push(batch);
             }
@@ -241,6 +245,15 @@ public final class ShardLog {
         if (entry != null) {
             openBatch.addEntry(groupId, index, entry.term(), entry.type(), entry.payload());
         }
+    }
+
+    private WalBatch takeEmptyBatch() {
+        if (spareBatches.isEmpty()) {
+            return new WalBatch(shardIndex);
+        }
+        WalBatch batch = spareBatches.pop();
+        spareBytes -= batch.getCapacityBytes();
+        return batch;
     }
 
     private void resolveAddresses(WalBatch batch, long batchNumber) {

@@ -16,6 +16,7 @@ final class WalBatch {
     private static final int COMPACT = 3;
     private static final int RESET = 4;
     private static final int MAX_REUSABLE_BYTES = 1 << 20;
+    private static final int OVERHEAD_BYTES = 128;
     private static final long NOT_DURABLE = -1;
 
     private final int shardIndex;
@@ -125,6 +126,11 @@ final class WalBatch {
 
     long getDurableAddress() {
         return durableAddress;
+    }
+
+    /** Returns the approximate heap that the batch retains after {@link #clear}. */
+    long getCapacityBytes() {
+        return records.getBuffer().length + (long) entryLocators.length * Long.BYTES + OVERHEAD_BYTES;
     }
 
     boolean isReusable() {
