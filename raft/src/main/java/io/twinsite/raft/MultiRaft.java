@@ -25,8 +25,7 @@ public final class MultiRaft {
     /** The groups that the next tick visits. */
     private final GroupQueue activeGroups;
 
-    private final IntConsumer delayedEntryApplier =
-            groupId -> openGroup(groupId).applyDelayedEntries();
+    private final IntConsumer delayedEntryApplier = this::applyDelayedEntries;
 
     private boolean wasLeadershipEligible = true;
 
@@ -242,6 +241,10 @@ public final class MultiRaft {
     public @Nullable GroupStatus getStatus(int groupId) {
         RaftGroup group = findGroup(groupId);
         return group == null ? null : StatusReporter.createStatus(group);
+    }
+
+    private void applyDelayedEntries(int groupId) {
+        openGroup(groupId).applyDelayedEntries();
     }
 
     private void onPeerEvent(Peer peer, Peer.Event event) {

@@ -12,6 +12,7 @@ import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -274,7 +275,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         openChunk.clear();
     }
 
-    private void copyOpenChunkTo(TreeMap<Long, MutationChunk> chunks) {
+    private void copyOpenChunkTo(Map<Long, MutationChunk> chunks) {
         if (openChunk.getEntryCount() > 0) {
             chunks.put(getLastSequence(), openChunk.copyEntries(getFirstOpenSequence()));
         }
