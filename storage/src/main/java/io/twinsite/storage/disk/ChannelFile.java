@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
@@ -25,6 +26,12 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
     @Override
     public byte[] readBytes(long position, int length) throws IOException {
         byte[] bytes = new byte[length];
+        readInto(position, bytes, length);
+        return bytes;
+    }
+
+    @Override
+    public void readInto(long position, byte[] bytes, int length) throws IOException {
         int offset = 0;
         while (offset < length) {
             var buffer = ByteBuffer.wrap(bytes, offset, Math.min(length - offset, MAX_READ_BYTES));
@@ -34,7 +41,7 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
             }
             offset += byteCount;
         }
-        return bytes;
+        Arrays.fill(bytes, offset, length, (byte) 0);
     }
 
     @Override

@@ -12,6 +12,11 @@ public interface DiskFile extends Closeable {
     /** Reads {@code length} bytes. Bytes beyond the end of the file are zero. */
     byte[] readBytes(long position, int length) throws IOException;
 
+    /** Like {@link #readBytes}, into the start of {@code target}. */
+    default void readInto(long position, byte[] target, int length) throws IOException {
+        System.arraycopy(readBytes(position, length), 0, target, 0, length);
+    }
+
     /** Starts caching a range that will be read soon. */
     Future<?> prefetchRange(long fromPosition, long toPosition);
 

@@ -41,11 +41,12 @@ record Sector(ByteBuffer buffer, int offset, int index) {
     }
 
     /** Writes the header once the payload is in place. */
-    void writeHeader(int segmentNumber, int commitStart, int commitBytes) {
+    static void writeHeader(
+            ByteBuffer buffer, int offset, int index, int segmentNumber, int commitStart, int commitBytes) {
         buffer.putInt(offset + SEGMENT_NUMBER_OFFSET, segmentNumber);
         buffer.putInt(offset + COMMIT_START_OFFSET, commitStart);
         buffer.putInt(offset + COMMIT_BYTES_OFFSET, commitBytes);
-        buffer.putInt(offset, computeChecksum());
+        buffer.putInt(offset, computeChecksum(buffer, offset, index));
     }
 
     /** Corrects a flipped bit, and returns whether the sector is valid and not from an earlier use of its file. */
@@ -87,8 +88,12 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         return buffer.getInt(offset) == computeChecksum();
     }
 
-    // Including the index detects a sector that was written to the wrong position.
     private int computeChecksum() {
+        return computeChecksum(buffer, offset, index);
+    }
+
+    // Including the index detects a sector that was written to the wrong position.
+    private static int computeChecksum(ByteBuffer buffer, int offset, int index) {
         var crc = new CRC32C();
         // A slice would be an allocation per sector.
         int position = buffer.position();

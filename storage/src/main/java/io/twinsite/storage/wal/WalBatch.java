@@ -21,6 +21,7 @@ final class WalBatch {
 
     private final int shardIndex;
     private final ByteWriter records = new ByteWriter();
+    private ByteBuffer recordView = ByteBuffer.wrap(records.getBuffer());
     private volatile long durableAddress = NOT_DURABLE;
 
     // Two values per entry: its group ID and offset, then its index. Decoding the records instead would miss the cache.
@@ -103,8 +104,13 @@ final class WalBatch {
         return records.getSize();
     }
 
+    /** Returns a view that is valid until the next call. */
+    @SuppressWarnings("ByteBufferBackingArray") // Only the array's identity is used.
     ByteBuffer wrapRecords() {
-        return ByteBuffer.wrap(records.getBuffer(), 0, records.getSize());
+        if (recordView.array() != records.getBuffer()) {
+            recordView = ByteBuffer.wrap(records.getBuffer());
+        }
+        return recordView.clear().limit(records.getSize());
     }
 
     void forEachEntry(EntryVisitor visitor) {

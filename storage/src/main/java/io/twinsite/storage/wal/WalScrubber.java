@@ -5,6 +5,8 @@ import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.disk.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /**
  * Reads the log's commits in a cycle, and has a damaged segment retired while the running node still knows its
@@ -15,6 +17,7 @@ public final class WalScrubber {
 
     private final SegmentSet segments;
     private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
+    private final ByteBuffer buffer = ByteBuffer.allocate(SECTORS_PER_STEP * Disk.SECTOR_BYTES);
     private int checkedSegmentCount;
     private int segmentNumber;
     private int nextSector;
@@ -51,10 +54,13 @@ public final class WalScrubber {
         nextSector = isAtEnd ? 0 : firstSector + sectorCount;
     }
 
-    private static boolean isIntact(WalSegment segment, int firstSector, int sectorCount) {
+    private boolean isIntact(WalSegment segment, int firstSector, int sectorCount) {
         try {
-            return segment.readSectors(firstSector, sectorCount).stream()
-                    .allMatch(sector -> sector.isIntact(segment.getNumber()));
+            segment.getFile()
+                    .readInto(Sector.getFilePosition(firstSector), buffer.array(), sectorCount * Disk.SECTOR_BYTES);
+            return IntStream.range(0, sectorCount)
+                    .allMatch(index -> new Sector(buffer, index * Disk.SECTOR_BYTES, firstSector + index)
+                            .isIntact(segment.getNumber()));
         } catch (IOException _) {
             return false;
         }

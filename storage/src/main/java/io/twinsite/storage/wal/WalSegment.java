@@ -78,9 +78,9 @@ final class WalSegment implements Closeable {
         int partIndex = 0;
         writeBuffer.clear();
         for (int sectorIndex = commitStart; sectorIndex < commitEnd; sectorIndex++) {
-            var sector = new Sector(writeBuffer, writeBuffer.position(), sectorIndex);
+            int offset = writeBuffer.position();
             partIndex = fillSector(writeBuffer, parts, partIndex);
-            sector.writeHeader(number, commitStart, commitBytes);
+            Sector.writeHeader(writeBuffer, offset, sectorIndex, number, commitStart, commitBytes);
             if (!writeBuffer.hasRemaining() || sectorIndex + 1 == commitEnd) {
                 file.writeBlocks(Sector.getFilePosition(sectorIndex + 1) - writeBuffer.position(), writeBuffer.flip());
                 writeBuffer.clear();

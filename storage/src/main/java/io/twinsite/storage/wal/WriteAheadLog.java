@@ -171,7 +171,9 @@ public final class WriteAheadLog implements AutoCloseable {
             batch.markDurable(batchAddress);
         }
         commitBatches.clear();
-        shardIndexes.stream().forEach(durabilityListener);
+        for (int index = shardIndexes.nextSetBit(0); index >= 0; index = shardIndexes.nextSetBit(index + 1)) {
+            durabilityListener.accept(index);
+        }
     }
 
     @Override
