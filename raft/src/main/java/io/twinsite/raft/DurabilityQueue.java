@@ -1,16 +1,17 @@
 package io.twinsite.raft;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Runs actions, in order, once every log store write that preceded them is durable. */
 final class DurabilityQueue {
-    private record Batch(long number, long submitMillis, List<Runnable> actions) {}
+    /** {@code firstActionNumber} counts the actions that were queued before the batch's first write. */
+    private record Batch(long number, long submitMillis, long firstActionNumber) {}
 
     private final RaftLogStore logStore;
     private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
-    private List<Runnable> openActions = new ArrayList<>();
+    private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
+    private long queuedActionCount;
+    private long firstOpenActionNumber;
     private boolean hasUnsubmittedWrites;
 
     DurabilityQueue(RaftLogStore logStore) {
@@ -18,35 +19,48 @@ final class DurabilityQueue {
     }
 
     void recordWrite() {
-        hasUnsubmittedWrites = true;
+        if (!hasUnsubmittedWrites) {
+            hasUnsubmittedWrites = true;
+            firstOpenActionNumber = queuedActionCount;
+        }
     }
 
     /** Runs {@code action} during this call if no write is outstanding. */
     void runWhenDurable(Runnable action) {
-        if (hasUnsubmittedWrites) {
-            openActions.add(action);
-        } else if (submittedBatches.isEmpty()) {
-            action.run();
+        if (hasUnsubmittedWrites || !submittedBatches.isEmpty()) {
+            actions.add(action);
+            queuedActionCount++;
         } else {
-            submittedBatches.getLast().actions().add(action);
+            action.run();
         }
     }
 
     void submitWrites(long nowMillis) {
         if (hasUnsubmittedWrites) {
             hasUnsubmittedWrites = false;
-            submittedBatches.add(new Batch(logStore.submitBatch(), nowMillis, openActions));
-            openActions = new ArrayList<>(openActions.size());
+            submittedBatches.add(new Batch(logStore.submitBatch(), nowMillis, firstOpenActionNumber));
         }
     }
 
     void onBatchDurable(long batchNumber) {
         while (!submittedBatches.isEmpty() && submittedBatches.getFirst().number() <= batchNumber) {
-            submittedBatches.removeFirst().actions().forEach(Runnable::run);
+            submittedBatches.removeFirst();
+            long endActionNumber = findFirstWaitingAction();
+            while (queuedActionCount - actions.size() < endActionNumber) {
+                actions.removeFirst().run();
+            }
         }
     }
 
     boolean hasBatchSubmittedBefore(long timeMillis) {
         return !submittedBatches.isEmpty() && submittedBatches.getFirst().submitMillis() < timeMillis;
+    }
+
+    /** Returns the number of the first action that follows a write that is not durable. */
+    private long findFirstWaitingAction() {
+        if (!submittedBatches.isEmpty()) {
+            return submittedBatches.getFirst().firstActionNumber();
+        }
+        return hasUnsubmittedWrites ? firstOpenActionNumber : queuedActionCount;
     }
 }

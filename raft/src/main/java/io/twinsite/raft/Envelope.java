@@ -16,19 +16,16 @@ record Envelope(int groupId, long historyId, long term, Message message) {
 
     /** Decodes a whole frame body, and throws only {@link io.twinsite.model.MalformedDataException}. */
     static List<Envelope> readAll(ByteReader reader, RaftSettings settings) {
-        if (!reader.hasRemaining()) {
-            return List.of();
-        }
-        Envelope first = readFrom(reader, settings);
-        if (!reader.hasRemaining()) {
-            return List.of(first);
-        }
         var envelopes = new ArrayList<Envelope>();
-        envelopes.add(first);
+        readAll(reader, settings, envelopes);
+        return envelopes;
+    }
+
+    /** Adds the envelopes of a whole frame body to {@code envelopes}. */
+    static void readAll(ByteReader reader, RaftSettings settings, List<Envelope> envelopes) {
         while (reader.hasRemaining()) {
             envelopes.add(readFrom(reader, settings));
         }
-        return envelopes;
     }
 
     private static Envelope readFrom(ByteReader reader, RaftSettings settings) {

@@ -176,7 +176,8 @@ final class MessageCodec {
         writeTypeAndCounter(writer, APPEND, append.commitIndex());
         append.previous().writeTo(writer);
         writer.writeVarLong(append.entries().size());
-        for (LogEntry entry : append.entries()) {
+        for (int index = 0; index < append.entries().size(); index++) {
+            LogEntry entry = append.entries().get(index);
             writer.writeVarLong(entry.term());
             writer.writeByte(entry.type());
             writer.writeBytes(entry.payload());

@@ -25,6 +25,9 @@ public final class MultiRaft {
     /** The groups that the next tick visits. */
     private final GroupQueue activeGroups;
 
+    /** Empty outside {@link #receive}. */
+    private final List<Envelope> receivedEnvelopes = new ArrayList<>();
+
     private final IntConsumer delayedEntryApplier = this::applyDelayedEntries;
 
     private boolean wasLeadershipEligible = true;
@@ -72,25 +75,33 @@ public final class MultiRaft {
         var reader = new ByteReader(frame, offset, length);
         FrameHeader header = FrameHeader.readFrom(reader);
         Peer sender = shard.peers.openPeer(senderId);
-        List<Envelope> envelopes = Envelope.readAll(sender.fragments.assembleBody(header, reader), shard.settings);
-        if (!sender.receiveHeader(header)) {
-            return;
-        }
         try {
-            deliverEnvelopes(sender, envelopes);
-        } catch (MalformedDataException exception) {
-            // The frame is valid and a group may be half updated, so the host must not treat this as a lost frame.
-            throw new IllegalStateException("a state machine cannot decode its data: senderId=" + senderId, exception);
+            Envelope.readAll(sender.fragments.assembleBody(header, reader), shard.settings, receivedEnvelopes);
+            if (sender.receiveHeader(header)) {
+                deliverEnvelopes(sender);
+            }
+        } finally {
+            receivedEnvelopes.clear();
         }
     }
 
-    private void deliverEnvelopes(Peer sender, List<Envelope> envelopes) {
-        for (Envelope envelope : envelopes) {
-            if (groupsById[envelope.groupId()] != null || envelope.message() instanceof Message.Request) {
-                RaftGroup group = openGroup(envelope.groupId());
-                if (!StorageBackpressure.mustIgnoreMessage(group, sender, envelope)) {
-                    group.receive(sender, envelope);
-                }
+    private void deliverEnvelopes(Peer sender) {
+        try {
+            for (int index = 0; index < receivedEnvelopes.size(); index++) {
+                deliverEnvelope(sender, receivedEnvelopes.get(index));
+            }
+        } catch (MalformedDataException exception) {
+            // The frame is valid and a group may be half updated, so the host must not treat this as a lost frame.
+            throw new IllegalStateException(
+                    "a state machine cannot decode its data: senderId=" + sender.nodeId, exception);
+        }
+    }
+
+    private void deliverEnvelope(Peer sender, Envelope envelope) {
+        if (groupsById[envelope.groupId()] != null || envelope.message() instanceof Message.Request) {
+            RaftGroup group = openGroup(envelope.groupId());
+            if (!StorageBackpressure.mustIgnoreMessage(group, sender, envelope)) {
+                group.receive(sender, envelope);
             }
         }
     }

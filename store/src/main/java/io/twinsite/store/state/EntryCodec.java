@@ -39,8 +39,8 @@ public final class EntryCodec {
             ByteWriter writer) {
         writer.writeByte(formatVersion);
         header.writeDelta(baseHeader, writer);
-        for (var effect : effects) {
-            writeEffect(formatVersion, effect, writer);
+        for (int index = 0; index < effects.size(); index++) {
+            writeEffect(formatVersion, effects.get(index), writer);
         }
     }
 
