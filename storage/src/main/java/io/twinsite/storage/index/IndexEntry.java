@@ -28,8 +28,8 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
         return new IndexEntry(
                 readPosition(slots, slot),
                 readFingerprint(slots, slot),
-                slots.get(LONG, slot * BYTES + METADATA_LOCATION_OFFSET),
-                slots.get(LONG, slot * BYTES + CONTENT_LOCATION_OFFSET));
+                readMetadataLocation(slots, slot),
+                readContentLocation(slots, slot));
     }
 
     static long readPosition(MemorySegment slots, long slot) {
@@ -40,8 +40,16 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
         return slots.get(LONG, slot * BYTES + FINGERPRINT_OFFSET);
     }
 
+    static long readMetadataLocation(MemorySegment slots, long slot) {
+        return slots.get(LONG, slot * BYTES + METADATA_LOCATION_OFFSET);
+    }
+
+    static long readContentLocation(MemorySegment slots, long slot) {
+        return slots.get(LONG, slot * BYTES + CONTENT_LOCATION_OFFSET);
+    }
+
     static boolean isOccupied(MemorySegment slots, long slot) {
-        return slots.get(LONG, slot * BYTES + METADATA_LOCATION_OFFSET) != Location.NONE;
+        return readMetadataLocation(slots, slot) != Location.NONE;
     }
 
     static IndexEntry readFrom(ByteBuffer buffer) {
@@ -78,10 +86,14 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
 
     /** Reports each distinct record that the entry refers to. */
     void forEachLocation(LongConsumer consumer) {
-        if (!isRemoval()) {
+        forEachLocation(metadataLocation, contentLocation, consumer);
+    }
+
+    static void forEachLocation(long metadataLocation, long contentLocation, LongConsumer consumer) {
+        if (metadataLocation != Location.NONE) {
             consumer.accept(metadataLocation);
         }
-        if (contentLocation != metadataLocation && !lacksContent()) {
+        if (contentLocation != metadataLocation && contentLocation != Location.NONE) {
             consumer.accept(contentLocation);
         }
     }

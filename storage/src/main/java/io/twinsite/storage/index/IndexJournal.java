@@ -149,7 +149,7 @@ final class IndexJournal {
     private void checkpointSlice(int sliceIndex, IndexSlice slice) {
         var checkpoint = ByteBuffer.allocate(Long.BYTES + slice.getEntryCount() * IndexEntry.BYTES);
         checkpoint.putLong(openChunkNumber);
-        slice.forEachEntry(entry -> entry.writeTo(checkpoint));
+        slice.copyEntries(checkpoint.array(), Long.BYTES);
         pendingWrites.add(batch -> batch.putValue(checkpointSpace.createKey(sliceIndex), checkpoint.array()));
         checkpointChunkNumbers[sliceIndex] = openChunkNumber;
     }

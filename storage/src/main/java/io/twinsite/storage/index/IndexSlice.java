@@ -1,7 +1,9 @@
 package io.twinsite.storage.index;
 
+import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,23 +65,43 @@ final class IndexSlice {
                         + IndexEntry.readFingerprint(slots, slot + 4);
     }
 
-    /** Inserts, replaces or removes the entry's key, and returns its previous entry. */
-    @Nullable
-    IndexEntry applyEntry(IndexEntry entry) {
-        int slot = findSlot(entry.position(), entry.fingerprint());
+    /** Inserts, replaces or removes the entry's key. */
+    void applyEntry(IndexEntry entry) {
+        applyEntry(findSlot(entry.position(), entry.fingerprint()), entry);
+    }
+
+    /** Like {@link #applyEntry(IndexEntry)}, given the key's result of {@link #findSlot}. */
+    void applyEntry(int slot, IndexEntry entry) {
         if (!hasPosition(slot, entry.position())) {
             if (!entry.isRemoval()) {
                 insertEntry(slot, entry);
             }
-            return null;
-        }
-        IndexEntry previous = IndexEntry.readSlot(slots, slot);
-        if (entry.isRemoval()) {
+        } else if (entry.isRemoval()) {
             removeSlot(slot);
         } else {
             entry.writeSlot(slots, slot);
         }
-        return previous;
+    }
+
+    /** Returns {@link Location#NONE} unless {@code slot} has an entry at {@code position}. */
+    long getMetadataLocation(int slot, long position) {
+        return hasPosition(slot, position) ? IndexEntry.readMetadataLocation(slots, slot) : Location.NONE;
+    }
+
+    /** Returns {@link Location#NONE} unless {@code slot} has an entry at {@code position}. */
+    long getContentLocation(int slot, long position) {
+        return hasPosition(slot, position) ? IndexEntry.readContentLocation(slots, slot) : Location.NONE;
+    }
+
+    /** Copies the entries in scan order. A slot has the format of {@link IndexEntry#writeTo}. */
+    void copyEntries(byte[] target, int targetOffset) {
+        int offset = targetOffset;
+        for (int slot = 0; slot < slotCount; slot++) {
+            if (isOccupied(slot)) {
+                MemorySegment.copy(slots, ValueLayout.JAVA_BYTE, getOffset(slot), target, offset, IndexEntry.BYTES);
+                offset += IndexEntry.BYTES;
+            }
+        }
     }
 
     /** Adds entries from {@code fromPosition} until {@code entries} has {@code minCount} and the position changes. */
@@ -180,7 +202,7 @@ final class IndexSlice {
     }
 
     /** Returns the key's slot, or the slot after the entries that share its position. */
-    private int findSlot(long position, long fingerprint) {
+    int findSlot(long position, long fingerprint) {
         int slot = findLowerBound(position);
         while (hasPosition(slot, position) && IndexEntry.readFingerprint(slots, slot) != fingerprint) {
             slot++;

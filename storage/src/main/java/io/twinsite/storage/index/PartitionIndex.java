@@ -76,19 +76,20 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     /** Inserts, replaces or removes a key. A change without a content location keeps the current one. */
     synchronized void applyEntry(IndexEntry change) {
-        IndexEntry current = change.lacksContent() ? findEntry(change.position(), change.fingerprint()) : null;
+        IndexSlice slice = getSlice(change.position());
+        int slot = slice.findSlot(change.position(), change.fingerprint());
+        long oldMetadataLocation = slice.getMetadataLocation(slot, change.position());
+        long oldContentLocation = slice.getContentLocation(slot, change.position());
         IndexEntry entry =
-                current == null ? change : change.withLocations(change.metadataLocation(), current.contentLocation());
+                change.lacksContent() ? change.withLocations(change.metadataLocation(), oldContentLocation) : change;
         for (Snapshot snapshot : snapshots) {
             snapshot.preserveSlice(IndexSlice.getSliceIndex(entry.position()));
         }
-        IndexEntry previous = getSlice(entry.position()).applyEntry(entry);
+        slice.applyEntry(slot, entry);
         journal.appendEntry(entry, slices);
         // Retaining first keeps a segment that both entries refer to from appearing empty.
         entry.forEachLocation(recordRetainer);
-        if (previous != null) {
-            previous.forEachLocation(recordReleaser);
-        }
+        IndexEntry.forEachLocation(oldMetadataLocation, oldContentLocation, recordReleaser);
     }
 
     /** Adds the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */

@@ -30,8 +30,13 @@ class IndexSliceTest {
                 var entry = new IndexEntry(position, random.nextInt(3), location, location);
                 var key = List.of(position, entry.fingerprint());
                 assertThat(slice.findEntry(position, entry.fingerprint())).isEqualTo(expected.get(key));
-                assertThat(slice.applyEntry(entry))
-                        .isEqualTo(entry.isRemoval() ? expected.remove(key) : expected.put(key, entry));
+                int slot = slice.findSlot(position, entry.fingerprint());
+                IndexEntry previous = entry.isRemoval() ? expected.remove(key) : expected.put(key, entry);
+                assertThat(slice.getMetadataLocation(slot, position))
+                        .isEqualTo(previous == null ? Location.NONE : previous.metadataLocation());
+                assertThat(slice.getContentLocation(slot, position))
+                        .isEqualTo(previous == null ? Location.NONE : previous.contentLocation());
+                slice.applyEntry(slot, entry);
             }
 
             var entries = new ArrayList<IndexEntry>();
