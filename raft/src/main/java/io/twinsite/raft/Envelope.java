@@ -17,13 +17,22 @@ record Envelope(int groupId, long historyId, long term, Message message) {
     /** Decodes a whole frame body, and throws only {@link io.twinsite.model.MalformedDataException}. */
     static List<Envelope> readAll(ByteReader reader, RaftSettings settings) {
         var envelopes = new ArrayList<Envelope>();
-        while (reader.hasRemaining()) {
-            int groupId = reader.readVarInt();
-            settings.validateGroupId(groupId);
-            long historyId = reader.readLong();
-            long term = LogPosition.readCounter(reader);
-            envelopes.add(new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term)));
-        }
+        readAll(reader, settings, envelopes);
         return envelopes;
+    }
+
+    /** Adds the envelopes of a whole frame body to {@code envelopes}. */
+    static void readAll(ByteReader reader, RaftSettings settings, List<Envelope> envelopes) {
+        while (reader.hasRemaining()) {
+            envelopes.add(readFrom(reader, settings));
+        }
+    }
+
+    private static Envelope readFrom(ByteReader reader, RaftSettings settings) {
+        int groupId = reader.readVarInt();
+        settings.validateGroupId(groupId);
+        long historyId = reader.readLong();
+        long term = LogPosition.readCounter(reader);
+        return new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term));
     }
 }

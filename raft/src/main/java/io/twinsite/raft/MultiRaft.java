@@ -5,6 +5,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public final class MultiRaft {
 
     /** The groups that the next tick visits. */
     private final GroupQueue activeGroups;
+
+    /** Empty outside {@link #receive}. */
+    private final List<Envelope> receivedEnvelopes = new ArrayList<>();
+
+    private final IntConsumer delayedEntryApplier = this::applyDelayedEntries;
 
     private boolean wasLeadershipEligible = true;
 
@@ -69,25 +75,33 @@ public final class MultiRaft {
         var reader = new ByteReader(frame, offset, length);
         FrameHeader header = FrameHeader.readFrom(reader);
         Peer sender = shard.peers.openPeer(senderId);
-        List<Envelope> envelopes = Envelope.readAll(sender.fragments.assembleBody(header, reader), shard.settings);
-        if (!sender.receiveHeader(header)) {
-            return;
-        }
         try {
-            deliverEnvelopes(sender, envelopes);
-        } catch (MalformedDataException exception) {
-            // The frame is valid and a group may be half updated, so the host must not treat this as a lost frame.
-            throw new IllegalStateException("a state machine cannot decode its data: senderId=" + senderId, exception);
+            Envelope.readAll(sender.fragments.assembleBody(header, reader), shard.settings, receivedEnvelopes);
+            if (sender.receiveHeader(header)) {
+                deliverEnvelopes(sender);
+            }
+        } finally {
+            receivedEnvelopes.clear();
         }
     }
 
-    private void deliverEnvelopes(Peer sender, List<Envelope> envelopes) {
-        for (Envelope envelope : envelopes) {
-            if (groupsById[envelope.groupId()] != null || envelope.message() instanceof Message.Request) {
-                RaftGroup group = openGroup(envelope.groupId());
-                if (!StorageBackpressure.mustIgnoreMessage(group, sender, envelope)) {
-                    group.receive(sender, envelope);
-                }
+    private void deliverEnvelopes(Peer sender) {
+        try {
+            for (int index = 0; index < receivedEnvelopes.size(); index++) {
+                deliverEnvelope(sender, receivedEnvelopes.get(index));
+            }
+        } catch (MalformedDataException exception) {
+            // The frame is valid and a group may be half updated, so the host must not treat this as a lost frame.
+            throw new IllegalStateException(
+                    "a state machine cannot decode its data: senderId=" + sender.nodeId, exception);
+        }
+    }
+
+    private void deliverEnvelope(Peer sender, Envelope envelope) {
+        if (groupsById[envelope.groupId()] != null || envelope.message() instanceof Message.Request) {
+            RaftGroup group = openGroup(envelope.groupId());
+            if (!StorageBackpressure.mustIgnoreMessage(group, sender, envelope)) {
+                group.receive(sender, envelope);
             }
         }
     }
@@ -134,8 +148,7 @@ public final class MultiRaft {
         }
         shard.durability.submitWrites(shard.getNowMillis());
         shard.peers.flush();
-        shard.applyQueue.drainDueGroups(
-                shard.getNowMillis(), groupId -> openGroup(groupId).applyDelayedEntries());
+        shard.applyQueue.drainDueGroups(shard.getNowMillis(), delayedEntryApplier);
     }
 
     /**
@@ -239,6 +252,10 @@ public final class MultiRaft {
     public @Nullable GroupStatus getStatus(int groupId) {
         RaftGroup group = findGroup(groupId);
         return group == null ? null : StatusReporter.createStatus(group);
+    }
+
+    private void applyDelayedEntries(int groupId) {
+        openGroup(groupId).applyDelayedEntries();
     }
 
     private void onPeerEvent(Peer peer, Peer.Event event) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionIndex implements IndexView, BufferedComponent, AutoCloseable {
     private final SegmentTable segments;
+    private final LongConsumer recordRetainer;
+    private final LongConsumer recordReleaser;
     private final IndexJournal journal;
     private final DamagedPositions damagedPositions = new DamagedPositions();
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
@@ -33,6 +35,8 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     public PartitionIndex(int partition, SegmentTable segments) {
         this.segments = segments;
+        this.recordRetainer = segments::retainRecord;
+        this.recordReleaser = segments::releaseRecord;
         this.journal = new IndexJournal(partition);
         Arrays.setAll(slices, _ -> new IndexSlice());
     }
@@ -72,19 +76,20 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     /** Inserts, replaces or removes a key. A change without a content location keeps the current one. */
     synchronized void applyEntry(IndexEntry change) {
-        IndexEntry current = change.lacksContent() ? findEntry(change.position(), change.fingerprint()) : null;
+        IndexSlice slice = getSlice(change.position());
+        int slot = slice.findSlot(change.position(), change.fingerprint());
+        long oldMetadataLocation = slice.getMetadataLocation(slot, change.position());
+        long oldContentLocation = slice.getContentLocation(slot, change.position());
         IndexEntry entry =
-                current == null ? change : change.withLocations(change.metadataLocation(), current.contentLocation());
+                change.lacksContent() ? change.withLocations(change.metadataLocation(), oldContentLocation) : change;
         for (Snapshot snapshot : snapshots) {
             snapshot.preserveSlice(IndexSlice.getSliceIndex(entry.position()));
         }
-        IndexEntry previous = getSlice(entry.position()).applyEntry(entry);
+        slice.applyEntry(slot, entry);
         journal.appendEntry(entry, slices);
         // Retaining first keeps a segment that both entries refer to from appearing empty.
-        entry.forEachLocation(segments::retainRecord);
-        if (previous != null) {
-            previous.forEachLocation(segments::releaseRecord);
-        }
+        entry.forEachLocation(recordRetainer);
+        IndexEntry.forEachLocation(oldMetadataLocation, oldContentLocation, recordReleaser);
     }
 
     /** Adds the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */

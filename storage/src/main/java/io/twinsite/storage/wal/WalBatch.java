@@ -16,10 +16,12 @@ final class WalBatch {
     private static final int COMPACT = 3;
     private static final int RESET = 4;
     private static final int MAX_REUSABLE_BYTES = 1 << 20;
+    private static final int OVERHEAD_BYTES = 128;
     private static final long NOT_DURABLE = -1;
 
     private final int shardIndex;
     private final ByteWriter records = new ByteWriter();
+    private ByteBuffer recordView = ByteBuffer.wrap(records.getBuffer());
     private volatile long durableAddress = NOT_DURABLE;
 
     // Two values per entry: its group ID and offset, then its index. Decoding the records instead would miss the cache.
@@ -102,8 +104,13 @@ final class WalBatch {
         return records.getSize();
     }
 
+    /** Returns a view that is valid until the next call. */
+    @SuppressWarnings("ByteBufferBackingArray") // Only the array's identity is used.
     ByteBuffer wrapRecords() {
-        return ByteBuffer.wrap(records.getBuffer(), 0, records.getSize());
+        if (recordView.array() != records.getBuffer()) {
+            recordView = ByteBuffer.wrap(records.getBuffer());
+        }
+        return recordView.clear().limit(records.getSize());
     }
 
     void forEachEntry(EntryVisitor visitor) {
@@ -125,6 +132,11 @@ final class WalBatch {
 
     long getDurableAddress() {
         return durableAddress;
+    }
+
+    /** Returns the approximate heap that the batch retains after {@link #clear}. */
+    long getCapacityBytes() {
+        return records.getBuffer().length + (long) entryLocators.length * Long.BYTES + OVERHEAD_BYTES;
     }
 
     boolean isReusable() {
