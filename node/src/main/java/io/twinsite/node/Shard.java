@@ -1,5 +1,6 @@
 package io.twinsite.node;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
@@ -25,6 +26,7 @@ import io.twinsite.replicator.Replicator;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.store.Partition;
+import io.twinsite.store.api.AttributeEdit;
 import io.twinsite.store.api.ErrorCode;
 import io.twinsite.store.api.Request;
 import io.twinsite.store.api.Response;
@@ -140,11 +142,11 @@ public final class Shard implements AutoCloseable {
      */
     public boolean prefetchDocument(Request request, Runnable onLoaded) {
         Key key = request.key();
-        boolean includesContent = !(request instanceof Request.Write write) || (write.update() instanceof Update.Edit edit && !edit.needsOnlyMetadata());
+
         Partition partition = partitions[key.getPartition(partitions.length)];
         return partition != null
                 && partition.isAcceptingRequests()
-                && getDocuments(key).prefetchDocument(key, includesContent, onLoaded);
+                && getDocuments(key).prefetchDocument(key, mayReadContent(request), onLoaded);
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */
@@ -362,6 +364,18 @@ public final class Shard implements AutoCloseable {
                         new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
             }
         }
+    }
+
+    // The request is not yet validated, so its paths are not parsed.
+    private static boolean mayReadContent(Request request) {
+        if (!(request instanceof Request.Write write)) {
+            return true;
+        }
+        if (!(write.update() instanceof Update.Edit edit)) {
+            return false;
+        }
+        return edit.body() != null
+                || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);
     }
 
     private DocumentTable getDocuments(Key key) {
