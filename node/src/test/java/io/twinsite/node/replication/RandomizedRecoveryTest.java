@@ -58,7 +58,8 @@ class RandomizedRecoveryTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    @ValueSource(ints = {4816, 7068, 7204, 8319, 10055}) // Each of these found a defect that the first seeds do not.
+    // The first five each found a defect that the first seeds do not. The rest erase a record, or record a successor.
+    @ValueSource(ints = {4816, 7068, 7204, 8319, 10055, 882, 12436, 12912})
     void convergesAfterRestoresAndRebuilds(int seed) {
         createPair(seed);
         boolean affectsBothSites = pair.random.nextBoolean();
@@ -139,7 +140,7 @@ class RandomizedRecoveryTest {
             assertThat(host.survivingWrites)
                     .allMatch(write ->
                             isCurrentOrReplaced(write, documents.get(write.key().toString()))
-                                    || isRecordedAsLostToPurge(write));
+                                    || isRecordedAsLostToPurge(host, write));
             assertThat(host.listConflicts())
                     .hasSize((int) host.getStatus().conflictCount())
                     .allSatisfy(this::verifyConflict);
@@ -154,14 +155,26 @@ class RandomizedRecoveryTest {
                                 && !write.version().isNewerThan(other.version()));
     }
 
-    // Rule 10: a merge that cannot tell a write from a purged document's records exactly that version.
-    private boolean isRecordedAsLostToPurge(AcknowledgedWrite write) {
+    // Rule 10: the record must hold the write itself, or a successor that has seen it.
+    private boolean isRecordedAsLostToPurge(PartitionHost host, AcknowledgedWrite write) {
         return Stream.of(pair.east.listConflicts(), pair.west.listConflicts(), erasedConflicts)
                 .flatMap(List::stream)
                 .anyMatch(conflict -> conflict.key().equals(write.key())
-                        && write.version().equals(conflict.loserVersion())
+                        && hasLoserSeen(conflict, host, write)
                         && conflict.reason() == ConflictRecord.Reason.RECOVERY
                         && conflict.winnerVersion().equals(Version.NONE));
+    }
+
+    // A vector covers even the forgotten versions of its own site, so those need the site's surviving history.
+    private static boolean hasLoserSeen(ConflictRecord conflict, PartitionHost host, AcknowledgedWrite write) {
+        Version loser = conflict.loserVersion();
+        if (loser.site() != write.version().site()) {
+            return conflict.loserVector().coversVersion(write.version());
+        }
+        return host.survivingWrites.stream()
+                .dropWhile(earlier -> !earlier.equals(write))
+                .anyMatch(later ->
+                        later.key().equals(write.key()) && later.version().equals(loser));
     }
 
     private void verifyConflict(ConflictRecord conflict) {
