@@ -46,3 +46,11 @@ On the production profile two of six nodes grew from 5.5 to 11 GB outside the he
 guess, fragmentation by the scrub's 32 MiB buffers, was wrong: trimming the native heap freed 100 MB. The heap held
 chunks of 256 KiB plus one block, the size of the temporary buffer with which the JDK serves an `O_DIRECT` read into a
 Java array. The scrub now reads into an aligned direct buffer of its own.
+
+## Two simulator failures in 7,200 seeds
+
+- Seed 109143: a put replaced "lost" metadata although a replica had a copy, because that replica had been silent or
+  behind during the last round. A put now replaces metadata only if every replica answered without one.
+- Seed 109964: a repair existed only in memory when another node lost its disk, and a crash brought the damage back while
+  the third replica was behind. A repair now requests a flush and counts as open until then. The fault injector waits
+  for that, as it does for a rebuilt disk, since two lost copies are outside P1.

@@ -144,6 +144,21 @@ class RecordRepairTest {
     }
 
     @Test
+    void keepsLostMetadataWhileSilentReplicaMayHoldIt() {
+        var silentNode = listReplicas().getLast().node();
+        silentNode.getProcess().setPaused(true);
+        flipBits(eastNodes.stream().filter(node -> node != silentNode).toList(), KEY_TEXT);
+        var write = new Request.Write(KEY, new Update.Put(0, new byte[1]), Condition.NONE);
+
+        assertThat(hasError(scenario.executeRequest(EAST, write), ErrorCode.DATA_LOST))
+                .isTrue();
+
+        silentNode.getProcess().setPaused(false);
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @Test
     void takesBodyFromOtherSiteWhenLinkReturns() {
         var healLink = scenario.cutLink();
         flipBits(eastNodes, BODY);

@@ -75,7 +75,10 @@ public final class RecordRepairer {
                 .filter(search -> search.repair.isLost())
                 .toList();
         return new RepairStatus(
-                searches.size(),
+                searches.size()
+                        + recordsByPartition.values().stream()
+                                .mapToInt(ReplicaRecords::getUnflushedCopyCount)
+                                .sum(),
                 repairedRecordCount,
                 lost.size(),
                 lost.stream()

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The record repairs of one shard.
  *
- * @param damagedRecordCount the records under repair, including those of lost documents
+ * @param damagedRecordCount the records whose repair is not yet durable, including those of lost documents
  * @param repairedRecordCount the records that copies have replaced since the process started
  * @param lostDocuments the first of the lost documents
  */

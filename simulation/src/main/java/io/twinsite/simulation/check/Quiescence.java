@@ -26,7 +26,8 @@ public final class Quiescence {
         return Stream.of(group, group.getPeer())
                 .flatMap(side -> cluster.listReplicas(side).stream())
                 .map(replica -> replica + " " + replica.getRaftStatus() + " "
-                        + replica.getQueries().getStatus() + " " + listBusyStreams(replica))
+                        + replica.getQueries().getStatus() + " "
+                        + replica.getShard().getRecordRepairer().getStatus() + " " + listBusyStreams(replica))
                 .toList();
     }
 

@@ -159,6 +159,7 @@ final class DiskFaults {
     private boolean isCaughtUp(Replica replica) {
         return !replica.getRaftStatus().isRecovering()
                 && replica.hasIntactDocuments()
+                && replica.partition().getRecords().getUnflushedCopyCount() == 0
                 && (replica.partition().isLeader()
                         || cluster.findLeader(replica.group()).stream()
                                 .flatMap(leader -> leader.getRaftStatus().followers().stream())

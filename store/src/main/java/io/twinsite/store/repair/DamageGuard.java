@@ -62,7 +62,7 @@ public final class DamageGuard {
     public void holdRequest(Request request, Consumer<Response> callback) {
         long position = ScanOrder.getPosition(request.key());
         if (records.isLost(position)) {
-            if (replacesDocument(request)) {
+            if (replacesDocument(request) && !records.hasPossibleCopy(position)) {
                 replaceLostMetadata(request.key());
                 submitter.accept(request, callback);
             } else {
@@ -86,6 +86,9 @@ public final class DamageGuard {
     /** Deletes the document if it is lost. */
     public void acceptLoss(Key key, Consumer<Response> callback) {
         if (isLost(key) && isDamaged(key)) {
+            if (findResolvableMetadata(key) == null) {
+                replaceLostMetadata(key);
+            }
             submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
         } else {
             callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));

@@ -32,6 +32,10 @@ public final class RecordRepair {
     private @Nullable Key key;
     private boolean isLost;
     private boolean isLostAtSite;
+    /** Whether a replica of this site offered metadata for the key since the last round ended, and in that round. */
+    private boolean wasMetadataOffered;
+
+    private boolean hasPossibleCopy;
     private long highestCopyTimestamp;
     private boolean hasStoredCopy;
 
@@ -85,11 +89,18 @@ public final class RecordRepair {
     public void markLost(boolean haveAllReplicasAnswered) {
         isLost = true;
         isLostAtSite = haveAllReplicasAnswered;
+        hasPossibleCopy = wasMetadataOffered || !haveAllReplicasAnswered;
+        wasMetadataOffered = false;
         records.onDocumentLost(position);
     }
 
     long getHighestCopyTimestamp() {
         return highestCopyTimestamp;
+    }
+
+    /** Returns whether a replica that is silent, behind or ahead may yet supply the lost metadata. */
+    boolean hasPossibleCopy() {
+        return hasPossibleCopy;
     }
 
     boolean isLostAtSite() {
@@ -103,6 +114,8 @@ public final class RecordRepair {
                 .values()
                 .forEach(metadata -> highestCopyTimestamp =
                         Math.max(highestCopyTimestamp, metadata.version().timestamp()));
+        wasMetadataOffered |=
+                isSameHistory && key != null && copy.metadataByKey().containsKey(key);
         if (isSameHistory
                 && copy.recoveryEpoch() == records.getRecoveryEpoch()
                 && firstIndex > 0
@@ -156,11 +169,12 @@ public final class RecordRepair {
         }
     }
 
-    // Until a flush the damaged record stays referenced on disk, so a crash only repeats the repair.
+    // Until the flush, a crash brings the damage back.
     private void markStored() {
         hasStoredCopy = true;
         if (storage.getAppliedIndex() > 0) {
             storage.markApplied(storage.getAppliedIndex());
+            records.flushCopy();
         }
     }
 }

@@ -26,6 +26,7 @@ public final class ReplicaRecords {
     private final ReplicatedLog log;
     private final DocumentTable documents;
     private final Map<Long, RecordRepair> repairByPosition = new HashMap<>();
+    private int unflushedCopyCount;
     private LongConsumer waitListener = _ -> {};
     private LongConsumer outcomeListener = _ -> {};
 
@@ -38,6 +39,11 @@ public final class ReplicaRecords {
     /** {@code listener} receives each position for whose repair a request starts to wait. */
     public void setWaitListener(LongConsumer listener) {
         waitListener = listener;
+    }
+
+    /** Returns the number of repairs that a crash would undo. */
+    public int getUnflushedCopyCount() {
+        return unflushedCopyCount;
     }
 
     /** See {@link DocumentTable#pollDamagedPosition}. */
@@ -107,6 +113,11 @@ public final class ReplicaRecords {
         outcomeListener = listener;
     }
 
+    void flushCopy() {
+        unflushedCopyCount++;
+        state.getStorage().requestFlush(() -> unflushedCopyCount--);
+    }
+
     void requestRepair(long position) {
         waitListener.accept(position);
     }
@@ -114,6 +125,12 @@ public final class ReplicaRecords {
     boolean isLost(long position) {
         RecordRepair repair = repairByPosition.get(position);
         return repair != null && repair.isLost();
+    }
+
+    /** See {@link RecordRepair#hasPossibleCopy}. */
+    boolean hasPossibleCopy(long position) {
+        RecordRepair repair = repairByPosition.get(position);
+        return repair != null && repair.hasPossibleCopy();
     }
 
     /** Tells the repair of {@code key} its name, which the damage may have taken. */
