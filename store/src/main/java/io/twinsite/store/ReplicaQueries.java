@@ -24,6 +24,7 @@ import io.twinsite.store.state.HeaderField;
 import io.twinsite.store.state.PartitionHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,11 @@ final class ReplicaQueries implements PartitionQueries {
     public ChangeCursor getEndCursor() {
         return ChangeCursor.ofSequence(header.getValue(HeaderField.CHANGE_SEQUENCE))
                 .withStreamId(header.getValue(HeaderField.OUTBOUND_STREAM_ID));
+    }
+
+    @Override
+    public LongSupplier getChangeSequenceView() {
+        return state.getChangeFeed().getSequenceView();
     }
 
     @Override

@@ -1,24 +1,30 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.store.api.ChangeCursor;
 import io.twinsite.store.api.ChangePage;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of many partitions' change feeds, with one call to each leader. */
 final class FeedReader {
     private static final int MAX_CHANGES_PER_POLL = 65_536;
     private static final int MAX_CHANGES_PER_PAGE = 1024;
 
+    private final NodeServices services;
     private final LeaderRouter router;
+    private final AtomicReferenceArray<@Nullable LongSupplier> sequenceViews;
     private final Procedure<Query, Result> procedure;
 
     /** A partition without a cursor starts at its current end. */
@@ -28,13 +34,28 @@ final class FeedReader {
     record Result(List<Integer> partitions, Map<Integer, ChangePage> pages) implements LeaderRouter.PartialResult {}
 
     FeedReader(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
+        this.services = services;
         this.router = router;
+        this.sequenceViews = new AtomicReferenceArray<>(services.config().partitionCount());
         this.procedure = new Procedure<>(
                 services, "feed.read", Query.class, Result.class, query -> readLocally(replicas, query));
     }
 
+    /**
+     * Returns whether this node leads {@code partition} and seems to have no change after {@code cursor}, without
+     * calling its shard. After a recovery or a reopening of the replica, only {@link #readPages} corrects the result.
+     */
+    boolean isUnchanged(int partition, @Nullable ChangeCursor cursor) {
+        LongSupplier view = sequenceViews.get(partition);
+        NodeId self = services.self();
+        return view != null
+                && cursor != null
+                && view.getAsLong() == cursor.sequence()
+                && services.leaders().getLeader(self.site(), partition) == self.number();
+    }
+
     LeaderRouter.SiteResults<Result> readPages(
-            Set<Integer> partitions, Map<Integer, ChangeCursor> cursors, LeaderRouter.Policy policy) {
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, LeaderRouter.Policy policy) {
         int limit = Math.min(MAX_CHANGES_PER_PAGE, MAX_CHANGES_PER_POLL / Math.max(1, partitions.size()));
         return router.callLeaders(
                 router.getLocalSite(),
@@ -49,8 +70,9 @@ final class FeedReader {
                 policy);
     }
 
-    private static Result readLocally(LocalReplicas replicas, Query query) {
+    private Result readLocally(LocalReplicas replicas, Query query) {
         SortedMap<Integer, ChangePage> pages = replicas.queryLeaders(query.partitions(), (partition, queries) -> {
+            sequenceViews.setRelease(partition, queries.getChangeSequenceView());
             ChangeCursor cursor = query.cursors().get(partition);
             return queries.readChanges(cursor == null ? queries.getEndCursor() : cursor, query.limit());
         });

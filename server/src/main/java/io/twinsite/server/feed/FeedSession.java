@@ -12,6 +12,7 @@ import io.twinsite.store.api.ChangeCursor;
 import io.twinsite.store.api.ChangePage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +28,7 @@ final class FeedSession {
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
     private static final long MAX_POLL_INTERVAL_MILLIS = 200;
 
-    // A poll visits every partition, so a busy feed polls less often to get more changes from each visit.
+    // A busy feed polls less often to get more changes from each visit.
     private static final long BUSY_POLL_INTERVAL_MILLIS = 25;
     private static final int MIN_BUSY_PAGE_COUNT = 16;
 
@@ -37,6 +38,7 @@ final class FeedSession {
     private final Set<Integer> partitions;
     private final Map<Integer, ChangeCursor> cursors;
     private SiteResults<FeedReader.Result> poll;
+    private Deadline nextFullPoll = Deadline.fromNow(Duration.ZERO);
 
     /** Makes the first poll, so that a feed that starts now holds every write made after its response began. */
     FeedSession(FeedReader reader, FeedRequest request, Set<Integer> partitions) {
@@ -81,13 +83,24 @@ final class FeedSession {
 
     private SiteResults<FeedReader.Result> pollPartitions() {
         if (request.follow() && cursors.keySet().containsAll(partitions)) {
-            return requireValidCursors(reader.readPages(partitions, cursors, FOLLOW_POLICY));
+            return requireValidCursors(reader.readPages(selectPartitionsToPoll(), cursors, FOLLOW_POLICY));
         }
         var results = requireValidCursors(reader.readPages(partitions, cursors, Policy.QUERY));
         results.describeMissingPartitions().ifPresent(description -> {
             throw new ApiException(ProblemCode.UNAVAILABLE, description);
         });
         return results;
+    }
+
+    // FeedReader.isUnchanged may be stale, so each partition is still polled as often as in an idle feed.
+    private Collection<Integer> selectPartitionsToPoll() {
+        if (nextFullPoll.hasExpired()) {
+            nextFullPoll = Deadline.fromNow(Duration.ofMillis(MAX_POLL_INTERVAL_MILLIS));
+            return partitions;
+        }
+        return partitions.stream()
+                .filter(partition -> !reader.isUnchanged(partition, cursors.get(partition)))
+                .toList();
     }
 
     // After the first poll the exception truncates the response, and the client's next request gets the problem.

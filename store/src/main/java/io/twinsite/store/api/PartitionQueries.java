@@ -4,6 +4,7 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,12 @@ public interface PartitionQueries {
 
     /** Returns the cursor after the latest change, from which there is nothing to read. */
     ChangeCursor getEndCursor();
+
+    /**
+     * Returns a view of the latest change's sequence that any thread may read. It stops advancing if the replica is
+     * removed or reopened.
+     */
+    LongSupplier getChangeSequenceView();
 
     /** Returns the changes after {@code cursor}, or the current documents that changed if those are not retained. */
     ChangePage readChanges(ChangeCursor cursor, int limit);

@@ -13,12 +13,16 @@ import io.twinsite.store.api.ChangePage;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's change feed. Sequences are replicated state, so a cursor is valid on every replica. */
 public final class ChangeFeed {
     private final ChangeRing ring;
     private final DocumentTable documents;
+    private final AtomicLong publishedSequence = new AtomicLong();
+    private final LongSupplier sequenceView = publishedSequence::getAcquire;
     private long lastOffset = ChangeRing.NO_RECORD;
     private long lastSequence;
     private long removedSequence;
@@ -32,7 +36,13 @@ public final class ChangeFeed {
     public void resetSequences(long sequence, long newRemovedSequence) {
         lastOffset = ChangeRing.NO_RECORD;
         lastSequence = sequence;
+        publishedSequence.setRelease(lastSequence);
         removedSequence = newRemovedSequence;
+    }
+
+    /** See {@link io.twinsite.store.api.PartitionQueries#getChangeSequenceView}. */
+    public LongSupplier getSequenceView() {
+        return sequenceView;
     }
 
     /** Returns an upper bound on the sequences of the deletes that a scan can no longer report. */
@@ -56,6 +66,7 @@ public final class ChangeFeed {
         }
         lastOffset = ring.appendRecord(lastOffset, key, kind, metadata);
         lastSequence++;
+        publishedSequence.setRelease(lastSequence);
     }
 
     /** Returns the page after {@code cursor}, in the history that the partition's {@code streamId} identifies. */

@@ -40,6 +40,21 @@ class ChangeFeedTest {
     }
 
     @Test
+    void publishesSequenceOfLatestCommittedChange() {
+        var view = east.getQueries().getChangeSequenceView();
+        east.putDocument(KEY, "a");
+        east.submitRequest(Requests.createImport(KEY, null, Condition.EXISTS));
+        assertThat(view.getAsLong()).isOne();
+
+        east.runUntilIdle();
+        assertThat(view.getAsLong()).isEqualTo(2);
+
+        east.flushEngines();
+        east.restartReplicas();
+        assertThat(east.getQueries().getChangeSequenceView().getAsLong()).isEqualTo(2);
+    }
+
+    @Test
     void deliversLatestChangeOfEveryKeyToOldCursorWhileWritesContinue() {
         east.putDocument(KEY, "before the cursor");
         var cursor = east.getQueries().getEndCursor();
