@@ -89,11 +89,15 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
         forEachLocation(metadataLocation, contentLocation, consumer);
     }
 
+    static boolean hasSeparateContent(long metadataLocation, long contentLocation) {
+        return contentLocation != metadataLocation && contentLocation != Location.NONE;
+    }
+
     static void forEachLocation(long metadataLocation, long contentLocation, LongConsumer consumer) {
         if (metadataLocation != Location.NONE) {
             consumer.accept(metadataLocation);
         }
-        if (contentLocation != metadataLocation && contentLocation != Location.NONE) {
+        if (hasSeparateContent(metadataLocation, contentLocation)) {
             consumer.accept(contentLocation);
         }
     }

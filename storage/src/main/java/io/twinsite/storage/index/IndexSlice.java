@@ -4,6 +4,7 @@ import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,24 @@ final class IndexSlice {
         for (int slot = 0; slot < slotCount; slot++) {
             if (isOccupied(slot)) {
                 consumer.accept(IndexEntry.readSlot(slots, slot));
+            }
+        }
+    }
+
+    /** Adds each distinct record that an entry refers to in the segments with {@code segmentIds}, in scan order. */
+    void collectRecords(BitSet segmentIds, RecordMoves moves) {
+        for (int slot = 0; slot < slotCount; slot++) {
+            long metadataLocation = IndexEntry.readMetadataLocation(slots, slot);
+            if (metadataLocation == Location.NONE) {
+                continue;
+            }
+            if (segmentIds.get(Location.getSegmentId(metadataLocation))) {
+                moves.addRecord(IndexEntry.readPosition(slots, slot), metadataLocation);
+            }
+            long contentLocation = IndexEntry.readContentLocation(slots, slot);
+            if (IndexEntry.hasSeparateContent(metadataLocation, contentLocation)
+                    && segmentIds.get(Location.getSegmentId(contentLocation))) {
+                moves.addRecord(IndexEntry.readPosition(slots, slot), contentLocation);
             }
         }
     }

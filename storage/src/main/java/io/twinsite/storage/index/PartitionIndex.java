@@ -5,7 +5,6 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.BufferedComponent;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
-import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.SegmentTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,11 +95,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     public void collectLiveRecords(BitSet segmentIds, RecordMoves moves, Runnable betweenSlices) {
         for (int sliceIndex = 0; sliceIndex < IndexSlice.COUNT; sliceIndex++) {
             synchronized (this) {
-                slices[sliceIndex].forEachEntry(entry -> entry.forEachLocation(location -> {
-                    if (segmentIds.get(Location.getSegmentId(location))) {
-                        moves.addRecord(entry.position(), location);
-                    }
-                }));
+                slices[sliceIndex].collectRecords(segmentIds, moves);
             }
             betweenSlices.run();
         }
