@@ -81,6 +81,22 @@ public final class EncodedDocument {
         return contentOffset < endOffset;
     }
 
+    public long getTimestamp() {
+        return timestamp;
+    }
+
+    public Site getSite() {
+        return site;
+    }
+
+    public long getCas() {
+        return cas;
+    }
+
+    public long getChangeSequence() {
+        return changeSequence;
+    }
+
     public boolean isDeleted() {
         return isDeleted;
     }
@@ -115,13 +131,6 @@ public final class EncodedDocument {
     /** Returns the {@link Content#getSizeBytes} of the content. */
     public int getContentBytes() {
         return bodyBytes + userAttributeBytes;
-    }
-
-    /** Returns the metadata with empty local attributes. */
-    public DocumentMetadata decodeMetadataWithoutAttributes() {
-        var vector = VersionVector.readFrom(createReader(metadataOffset));
-        return new DocumentMetadata(
-                new Version(timestamp, site), vector, isDeleted, cas, changeSequence, Attributes.EMPTY);
     }
 
     public DocumentMetadata decodeMetadata() {

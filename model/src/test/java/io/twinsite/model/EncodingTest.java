@@ -76,8 +76,9 @@ class EncodingTest {
         assertThat(Mutation.getSizeBytes(view)).isEqualTo(mutation.getSizeBytes());
         assertThat(encodeBytes(view::writeWithoutBody))
                 .isEqualTo(encodeBytes(new Document(KEY, metadata, CONTENT.withBody(new byte[0]))::writeTo));
-        assertThat(view.decodeMetadataWithoutAttributes())
-                .isEqualTo(new DocumentMetadata(VERSION, vector, isDeleted, metadata.cas(), 11, Attributes.EMPTY));
+        assertThat(new Version(view.getTimestamp(), view.getSite())).isEqualTo(VERSION);
+        assertThat(view.getCas()).isEqualTo(metadata.cas());
+        assertThat(view.getChangeSequence()).isEqualTo(11);
         assertCodec(document, Document::writeTo, reader -> {
             view.wrapDocument(reader);
             return view.decodeDocument();

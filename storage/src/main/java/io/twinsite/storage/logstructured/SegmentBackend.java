@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ScanOrder;
@@ -119,6 +120,15 @@ final class SegmentBackend implements DocumentBackend {
         @Override
         public void putMetadata(Key key, DocumentMetadata metadata) {
             setLocations(key, appendRecord(key, metadata, null), Location.NONE);
+        }
+
+        @Override
+        public void putEncoded(EncodedDocument document) {
+            MemorySegment head = codec.encodeHead(partition, document);
+            unflushedBytes.addBytes(head.byteSize() + document.getBodyBytes());
+            long location = appender.appendRecord(
+                    head, document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
+            setLocations(document.getKey(), location, document.hasContent() ? location : Location.NONE);
         }
 
         @Override

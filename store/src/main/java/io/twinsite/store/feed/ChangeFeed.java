@@ -2,6 +2,7 @@ package io.twinsite.store.feed;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
@@ -60,11 +61,22 @@ public final class ChangeFeed {
     }
 
     public void recordChange(Key key, Change.Kind kind, DocumentMetadata metadata) {
-        if (metadata.changeSequence() != lastSequence + 1) {
+        advanceSequence(metadata.changeSequence());
+        var version = metadata.version();
+        lastOffset = ring.appendRecord(lastOffset, key, kind, version.timestamp(), version.site(), metadata.cas());
+    }
+
+    public void recordChange(EncodedDocument document, Change.Kind kind) {
+        advanceSequence(document.getChangeSequence());
+        lastOffset = ring.appendRecord(
+                lastOffset, document.getKey(), kind, document.getTimestamp(), document.getSite(), document.getCas());
+    }
+
+    private void advanceSequence(long changeSequence) {
+        if (changeSequence != lastSequence + 1) {
             throw new IllegalStateException("change sequences must be consecutive: changeSequence=%d, lastSequence=%d"
-                    .formatted(metadata.changeSequence(), lastSequence));
+                    .formatted(changeSequence, lastSequence));
         }
-        lastOffset = ring.appendRecord(lastOffset, key, kind, metadata);
         lastSequence++;
         publishedSequence.setRelease(lastSequence);
     }

@@ -1,6 +1,5 @@
 package io.twinsite.store.feed;
 
-import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -33,13 +32,13 @@ public final class ChangeRing {
 
     /** Appends a record, overwriting the oldest ones, and returns its offset. */
     @SuppressWarnings("EnumOrdinal") // The ordinal never leaves this process.
-    long appendRecord(long previousOffset, Key key, Change.Kind kind, DocumentMetadata metadata) {
+    long appendRecord(long previousOffset, Key key, Change.Kind kind, long timestamp, Site site, long cas) {
         long offset = endOffset;
         int startPosition = seekRecord(offset).position();
         buffer.putLong(previousOffset)
-                .putLong(metadata.version().timestamp())
-                .put((byte) metadata.version().site().getId())
-                .putLong(metadata.cas())
+                .putLong(timestamp)
+                .put((byte) site.getId())
+                .putLong(cas)
                 .put((byte) kind.ordinal())
                 .put((byte) key.getBytes().length)
                 .put(key.getBytes());

@@ -158,7 +158,7 @@ public final class AppliedState {
                 flushUnstoredDocument();
                 storage.getDocuments().putEncoded(currentView);
                 if (isImport) {
-                    recordChange(currentView, Change.Kind.IMPORT);
+                    changeFeed.recordChange(currentView, Change.Kind.IMPORT);
                 }
             }
             default -> applyEffect(EntryCodec.readEffect(code, reader));
@@ -172,11 +172,7 @@ public final class AppliedState {
         }
         currentView = unstoredView;
         unstoredView = view;
-        recordChange(view, view.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
-    }
-
-    private void recordChange(EncodedDocument view, Change.Kind kind) {
-        changeFeed.recordChange(view.getKey(), kind, view.decodeMetadataWithoutAttributes());
+        changeFeed.recordChange(view, view.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
     }
 
     private void applyEffect(Effect effect) {
