@@ -79,10 +79,12 @@ final class RecoverCommand implements Runnable {
                 .formatted(
                         plan.partitions().size(),
                         plan.site(),
-                        lostNodes.isEmpty() ? "data that no node holds any more" : lostNodes));
+                        lostNodes.isEmpty() ? "data that is missing or damaged on every node" : lostNodes));
         Terminal.printDiagnostic(
                 "Each restarts from its most complete surviving replica. Acknowledged writes that neither that replica nor %s holds will be lost, as will locks, queued writes and conflict records that it lacks."
                         .formatted(peer));
+        Terminal.printDiagnostic(
+                "A replica that restarts a partition while it is damaged may discard all of its data, intact records included. Copy the data directories first.");
         long emptyCount = plan.partitions().stream()
                 .filter(RecoveryPlan.PartitionRecovery::empty)
                 .count();
