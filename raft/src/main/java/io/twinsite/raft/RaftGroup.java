@@ -224,7 +224,8 @@ final class RaftGroup implements ReplicatedLog {
         if (replica.isMembershipUncertain()) {
             return;
         }
-        if (replica.isDamaged() && isForced && leader == null) {
+        // Without a leader to replace the state, the unapplied entries may be the last copy.
+        if (replica.isDamaged() && isForced && leader == null && follower.getLeaderId() != 0) {
             replica.log.compactThrough(replica.getCommitIndex());
         }
         long index = Math.min(durableIndex, Math.min(replica.getAppliedIndex(), replica.getCommitIndex()));

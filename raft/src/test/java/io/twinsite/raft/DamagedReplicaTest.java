@@ -99,6 +99,21 @@ class DamagedReplicaTest {
     }
 
     @Test
+    void keepsUnappliedEntriesUnderForcedCompactionIfEveryReplicaIsDamaged() {
+        long value = cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
+        cluster.waitUntil(() -> cluster.nodes.stream()
+                .allMatch(node -> cluster.getStatus(node.nodeId, 0).leaderId() == 0));
+
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.raft.forceCompactLog(0, 0)));
+        cluster.waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.raft.getRepairCount() == 1));
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getValues(1, 0)).contains(value);
+    }
+
+    @Test
     void blocksIfOnlyCopyOfCommittedEntryIsDamaged() {
         cluster.network.isolateNode(3);
         cluster.commitValues(0, 5);

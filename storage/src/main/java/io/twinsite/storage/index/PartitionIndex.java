@@ -27,6 +27,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<IndexSlice> discardedSlices = new ArrayList<>();
+    private volatile boolean isLost;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private long cacheLoadSink;
@@ -44,9 +45,15 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         } catch (DamagedPartitionException damage) {
             // A partial index may refer to records that are gone.
             Arrays.stream(slices).forEach(IndexSlice::clear);
+            isLost = true;
             throw damage;
         }
         segments.recoverLiveRecords(consumer -> forEachLocation(Arrays.asList(slices), consumer));
+    }
+
+    /** Returns whether the recovery failed, and the index has not been cleared since. */
+    public boolean isLost() {
+        return isLost;
     }
 
     public DamagedPositions getDamagedPositions() {
@@ -155,6 +162,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
             slices[sliceIndex] = new IndexSlice();
         }
         journal.clear();
+        isLost = false;
     }
 
     @Override

@@ -14,6 +14,10 @@ final class MaskedChecksum {
     static int computeSyndrome(int maskedChecksum, ByteBuffer data) {
         var checksum = new CRC32C();
         checksum.update(data);
-        return Integer.rotateLeft(maskedChecksum - DELTA, ROTATION) ^ (int) checksum.getValue();
+        return unmaskChecksum(maskedChecksum) ^ (int) checksum.getValue();
+    }
+
+    static int unmaskChecksum(int maskedChecksum) {
+        return Integer.rotateLeft(maskedChecksum - DELTA, ROTATION);
     }
 }

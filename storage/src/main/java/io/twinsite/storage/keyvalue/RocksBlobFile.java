@@ -1,12 +1,20 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.BitErrors;
 import java.io.BufferedInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One of RocksDB's blob files, for which it offers no verification. Between a header and a footer, each record has the
@@ -14,6 +22,7 @@ import java.nio.file.Path;
  * key and the value.
  */
 record RocksBlobFile(Path file) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksBlobFile.class);
     private static final int FILE_HEADER_BYTES = 30;
     private static final int RECORD_HEADER_BYTES = 32;
     private static final int HEADER_CHECKSUM_OFFSET = 24;
@@ -21,31 +30,62 @@ record RocksBlobFile(Path file) {
     private static final int FOOTER_BYTES = 32;
     private static final int READ_BUFFER_BYTES = 256 << 10;
 
-    /** Returns whether every complete record is valid. */
-    boolean isIntact() throws IOException {
-        long remainingBytes = Files.size(file) - FILE_HEADER_BYTES - FOOTER_BYTES;
+    /** Bounds the time that a failed read, perhaps on a shard thread, spends in search of the damaged record. */
+    private static final long MAX_SEARCH_BYTES = 512L << 20;
+
+    /** Corrects the oldest files, which a backlog reads first. RocksDB's error does not name the damaged one. */
+    static void correctOldestFiles(Path directory) {
+        File[] files = Objects.requireNonNullElse(
+                directory.toFile().listFiles((_, name) -> name.endsWith(".blob")), new File[0]);
+        Arrays.sort(files);
+        long searchedBytes = 0;
+        for (int index = 0; index < files.length && searchedBytes < MAX_SEARCH_BYTES; index++) {
+            searchedBytes += files[index].length();
+            try {
+                var _ = new RocksBlobFile(files[index].toPath()).tryCorrectRecords();
+            } catch (IOException exception) {
+                LOGGER.warn("cannot verify a blob file of RocksDB: file={}", files[index], exception);
+            }
+        }
+    }
+
+    /** Corrects flipped bits in place, and returns whether every complete record is valid afterwards. */
+    boolean tryCorrectRecords() throws IOException {
+        long endOffset = Files.size(file) - FOOTER_BYTES;
+        boolean isIntact = true;
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file), READ_BUFFER_BYTES)) {
             input.skipNBytes(FILE_HEADER_BYTES);
-            while (remainingBytes >= RECORD_HEADER_BYTES) {
+            for (long offset = FILE_HEADER_BYTES; offset + RECORD_HEADER_BYTES <= endOffset; ) {
                 var header =
                         ByteBuffer.wrap(input.readNBytes(RECORD_HEADER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
                 if (header.limit() < RECORD_HEADER_BYTES
-                        || MaskedChecksum.computeSyndrome(
-                                        header.getInt(HEADER_CHECKSUM_OFFSET), header.slice(0, HEADER_CHECKSUM_OFFSET))
-                                != 0) {
+                        || !tryCorrectBytes(
+                                header.slice(0, HEADER_CHECKSUM_OFFSET), offset, header.getInt(HEADER_CHECKSUM_OFFSET))) {
                     return false;
                 }
                 int contentBytes = Math.toIntExact(header.getLong(0) + header.getLong(Long.BYTES));
-                remainingBytes -= (long) RECORD_HEADER_BYTES + contentBytes;
-                if (remainingBytes >= 0
-                        && MaskedChecksum.computeSyndrome(
-                                        header.getInt(CONTENT_CHECKSUM_OFFSET),
-                                        ByteBuffer.wrap(input.readNBytes(contentBytes)))
-                                != 0) {
-                    return false;
+                long contentOffset = offset + RECORD_HEADER_BYTES;
+                offset = contentOffset + contentBytes;
+                if (offset <= endOffset) {
+                    var content = ByteBuffer.wrap(input.readNBytes(contentBytes));
+                    isIntact &= tryCorrectBytes(content, contentOffset, header.getInt(CONTENT_CHECKSUM_OFFSET));
                 }
             }
+            return isIntact;
+        }
+    }
+
+    private boolean tryCorrectBytes(ByteBuffer bytes, long offset, int maskedChecksum) throws IOException {
+        int syndrome = MaskedChecksum.computeSyndrome(maskedChecksum, bytes);
+        if (syndrome == 0) {
             return true;
+        }
+        if (bytes.limit() > TableBlocks.MAX_BLOCK_BYTES || !BitErrors.tryCorrectBit(bytes.rewind(), syndrome)) {
+            return false;
+        }
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
+            LOGGER.error("correcting a flipped bit in RocksDB: file={}, offset={}", file, offset);
+            return channel.write(bytes, offset) == bytes.limit();
         }
     }
 }

@@ -33,6 +33,7 @@ final class RocksOpener {
         directories.recoverFromCrash();
         CurrentFile.repairFile(directories.current());
         correctLogFiles();
+        TableProperties.correctFiles(directories.current());
         try {
             return openAndReadSeed();
         } catch (CorruptionException damage) {

@@ -73,16 +73,16 @@ final class RocksScrubber {
         return TimeUnit.SECONDS.toNanos(sizeBytes) / BYTES_PER_SECOND;
     }
 
-    private static boolean isIntact(Path file) {
+    private boolean isIntact(Path file) {
         try {
             if (file.toString().endsWith(".sst")) {
-                return TableBlocks.readCorrected(() -> {
+                return TableBlocks.readCorrected(directory, () -> {
                     verifyTableFile(file);
                     return true;
                 });
             }
             return file.toString().endsWith(".blob")
-                    ? new RocksBlobFile(file).isIntact()
+                    ? new RocksBlobFile(file).tryCorrectRecords()
                     : new RocksLogFile(file).isIntact(true);
         } catch (RocksDBException | IOException exception) {
             return !RocksStore.isDamage(exception);

@@ -54,7 +54,7 @@ public class RocksStore implements KeyValueStore {
             commitMarker = new CommitMarker(directory);
             commitMarker.verifyFiles();
             DBOptions options = configuration.getDatabaseOptions();
-            database = TableBlocks.readCorrected(() -> configuration.isReadOnly()
+            database = TableBlocks.readCorrected(directory, () -> configuration.isReadOnly()
                     ? RocksDB.openReadOnly(options, directory.toString(), configuration.getFamilies(), families)
                     : RocksDB.open(options, directory.toString(), configuration.getFamilies(), families));
         } catch (RocksDBException exception) {
@@ -265,7 +265,7 @@ public class RocksStore implements KeyValueStore {
         public byte @Nullable [] getValue(byte[] key) {
             lostSpaces.throwIfLost(key);
             try {
-                return TableBlocks.readCorrected(() -> database.get(getFamily(key), readOptions, key));
+                return TableBlocks.readCorrected(directory, () -> database.get(getFamily(key), readOptions, key));
             } catch (RocksDBException exception) {
                 throw translateReadException(exception, key);
             }
@@ -304,7 +304,7 @@ public class RocksStore implements KeyValueStore {
         @Override
         public @Nullable TableRecord readNext() {
             try {
-                return TableBlocks.readCorrected(this::advanceIterator) ? lastRecord : null;
+                return TableBlocks.readCorrected(directory, this::advanceIterator) ? lastRecord : null;
             } catch (RocksDBException exception) {
                 throw translateReadException(exception, fromKey);
             }

@@ -26,10 +26,12 @@ final class TableBlocks {
             Pattern.compile("block checksum mismatch: stored[^=]*= (?<checksum>\\d+), computed = \\d+, type = 1 +"
                     + "in (?<file>.+?\\.sst) offset (?<offset>\\d+) size (?<size>\\d+)");
 
-    /** Bounds the probability that {@link BitErrors} mistakes other damage for one bit. */
-    private static final int MAX_BLOCK_BYTES = 32 << 10;
+    private static final Pattern BLOB_MISMATCH = Pattern.compile("(?i)blob.*mismatch|mismatch.*blob");
 
-    private static final int COMPRESSION_TYPE_BYTES = 1;
+    /** Bounds the probability that {@link BitErrors} mistakes other damage for one bit. */
+    static final int MAX_BLOCK_BYTES = 32 << 10;
+
+    static final int COMPRESSION_TYPE_BYTES = 1;
 
     private TableBlocks() {}
 
@@ -39,14 +41,14 @@ final class TableBlocks {
         T run() throws RocksDBException;
     }
 
-    /** Runs {@code read}, and repeats it after each correction. */
-    static <T extends @Nullable Object> T readCorrected(Read<T> read) throws RocksDBException {
+    /** Runs {@code read} on the database in {@code directory}, and repeats it after each correction. */
+    static <T extends @Nullable Object> T readCorrected(Path directory, Read<T> read) throws RocksDBException {
         String previousMessage = null;
         while (true) {
             try {
                 return read.run();
             } catch (RocksDBException failure) {
-                if (Objects.equals(failure.getMessage(), previousMessage) || !tryCorrectBlock(failure)) {
+                if (Objects.equals(failure.getMessage(), previousMessage) || !tryCorrectCause(directory, failure)) {
                     throw failure;
                 }
                 previousMessage = failure.getMessage();
@@ -54,15 +56,28 @@ final class TableBlocks {
         }
     }
 
-    /** Returns whether the block that {@code failure} names is now intact. */
-    private static synchronized boolean tryCorrectBlock(Exception failure) {
-        var mismatch = CHECKSUM_MISMATCH.matcher(String.valueOf(failure.getMessage()));
-        if (!mismatch.find() || Long.parseLong(mismatch.group("size")) > MAX_BLOCK_BYTES) {
+    /** Returns whether the operation that ended with {@code failure} may now succeed. */
+    private static boolean tryCorrectCause(Path directory, Exception failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (RocksStore.isDamage(failure) && BLOB_MISMATCH.matcher(message).find()) {
+            RocksBlobFile.correctOldestFiles(directory);
+            return true;
+        }
+        var mismatch = CHECKSUM_MISMATCH.matcher(message);
+        return mismatch.find()
+                && tryCorrectBlock(
+                        Path.of(mismatch.group("file")),
+                        Long.parseLong(mismatch.group("offset")),
+                        Long.parseLong(mismatch.group("size")),
+                        Integer.parseUnsignedInt(mismatch.group("checksum")));
+    }
+
+    /** Returns whether the block is now intact. */
+    static synchronized boolean tryCorrectBlock(Path path, long offset, long sizeBytes, int expectedChecksum) {
+        if (sizeBytes > MAX_BLOCK_BYTES) {
             return false;
         }
-        var path = Path.of(mismatch.group("file"));
-        long offset = Long.parseLong(mismatch.group("offset"));
-        var block = ByteBuffer.allocate(Integer.parseInt(mismatch.group("size")) + COMPRESSION_TYPE_BYTES);
+        var block = ByteBuffer.allocate((int) sizeBytes + COMPRESSION_TYPE_BYTES);
         try (var channel =
                 FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
             if (channel.read(block, offset) != block.capacity()) {
@@ -70,7 +85,7 @@ final class TableBlocks {
             }
             var checksum = new CRC32C();
             checksum.update(block.flip());
-            int syndrome = Integer.parseUnsignedInt(mismatch.group("checksum")) ^ (int) checksum.getValue();
+            int syndrome = expectedChecksum ^ (int) checksum.getValue();
             // Another thread may have corrected the block since the failure.
             if (syndrome == 0) {
                 return true;

@@ -3,6 +3,7 @@ package io.twinsite.storage.logstructured;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class GarbageCollector {
     private final SegmentSorter sorter;
     private final SegmentScrubber scrubber;
     private final ReclamationEpochs epochs;
+    private final RetainedSegments retainedSegments;
     private final long segmentBytes;
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
@@ -38,6 +40,7 @@ final class GarbageCollector {
 
     GarbageCollector(
             SegmentTable segments,
+            List<PartitionIndex> indexes,
             SegmentCompactor compactor,
             SegmentSorter sorter,
             SegmentScrubber scrubber,
@@ -46,6 +49,7 @@ final class GarbageCollector {
             Duration flushInterval) {
         this.maxSpareAgeNanos = flushInterval.toNanos() * FLUSH_INTERVALS_PER_SPARE_AGE;
         this.segments = segments;
+        this.retainedSegments = new RetainedSegments(indexes, segments.listSegments());
         this.compactor = compactor;
         this.sorter = sorter;
         this.scrubber = scrubber;
@@ -86,9 +90,11 @@ final class GarbageCollector {
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
         refreshResidency(sealed);
         scrubber.scrubIfDue(sealed, startNanos);
-        sealed.stream().filter(segment -> segment.getLiveBytes() == 0).forEach(this::reclaimSegment);
         FreeSpace space = estimateFreeSpace();
-        var planner = new CompactionPlanner(sealed, segmentBytes, space, compactor.getPendingCopyBytes());
+        // A full node could not store the replacement for a lost index.
+        List<Segment> collectable = space.isScarce() ? sealed : retainedSegments.selectCollectable(sealed);
+        collectable.stream().filter(segment -> segment.getLiveBytes() == 0).forEach(this::reclaimSegment);
+        var planner = new CompactionPlanner(collectable, segmentBytes, space, compactor.getPendingCopyBytes());
         if (segments.deleteSurplusFile(
                 space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos,
                 space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION)) {
@@ -99,7 +105,7 @@ final class GarbageCollector {
             return compactor.compactSegments(sources, planner.getWorkFraction()) ? 0 : NO_SPACE_NANOS;
         }
         if (planner.isIdle()) {
-            sorter.sortNextSegment(sealed, startNanos);
+            sorter.sortNextSegment(collectable, startNanos);
         }
         return IDLE_NANOS;
     }

@@ -127,7 +127,7 @@ public final class LogStructuredEngine implements StorageEngine {
                 new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.THREAD_COUNT)),
                 epochs,
                 new GarbageCollector(
-                        segments, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
+                        segments, indexes, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
             var backend = new SegmentBackend(

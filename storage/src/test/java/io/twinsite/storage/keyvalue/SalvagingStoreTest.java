@@ -202,6 +202,45 @@ class SalvagingStoreTest {
         }
     }
 
+    @Test
+    void correctsFlippedBitsInPropertiesOfTableFile() throws IOException {
+        writeRecords(TABLE_ID, 1, 20);
+        store.close();
+        Path file = RocksFiles.flushFamily(directories.current(), "default");
+        byte[] intactContent = Files.readAllBytes(file);
+
+        for (int offset = intactContent.length - 900; offset < intactContent.length - 200; offset += 3) {
+            RocksFiles.flipBit(file, offset);
+            openStore();
+            assertThat(directories.getReplaced()).doesNotExist();
+            assertThat(findUnreadablePartitions()).isEmpty();
+            store.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void correctsFlippedBitsInBlobsOfBacklog(boolean isScrubbedFirst) throws IOException {
+        writeRecords(KeySpace.MUTATIONS, 4, 4000);
+        store.close();
+        var _ = RocksFiles.flushFamily(directories.current(), "mutations");
+        Path file = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
+        byte[] intactContent = Files.readAllBytes(file);
+
+        // The first record's key length, value length and key, and two values.
+        for (long offset : new long[] {30, 39, 63, 1000, intactContent.length - 1000}) {
+            RocksFiles.flipBit(file, offset);
+            openStore();
+            if (isScrubbedFirst) {
+                runScrubPass();
+                assertThat(file).hasBinaryContent(intactContent);
+            }
+            assertThat(findUnreadablePartitions()).isEmpty();
+            store.close();
+            assertThat(file).hasBinaryContent(intactContent);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".*\\.log", "MANIFEST-.*", "COMMIT_MARKER", "CURRENT", "OPTIONS-.*", "IDENTITY"})
     void losesNothingToFlippedBitInFileThatCoversAllPartitions(String namePattern) throws IOException {

@@ -10,6 +10,7 @@ import io.twinsite.storage.keyvalue.RocksFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,6 +99,27 @@ class RocksDamageTest {
     }
 
     @Test
+    void keepsSegmentsOfLostIndexUntilItsPartitionIsCleared() throws IOException {
+        engine.close();
+        Files.delete(RocksFiles.flushFamily(directory.resolve("rocksdb"), "index"));
+        List<Path> segmentFiles;
+        try (var files = Files.list(directory.resolve("segments"))) {
+            segmentFiles = files.toList();
+        }
+        engine = new LogStructuredEngine(
+                directory, EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(1 << 20, Duration.ofNanos(50_000)));
+        shard = engine.getShard(0);
+        assertThat(shard.getDamagedPartitions()).hasSize(PARTITION_COUNT);
+
+        // The garbage collector runs several rounds between two passes.
+        flushUntil(() -> engine.getScrubProgress().completedPassCount() > 1);
+        assertThat(segmentFiles).isNotEmpty().allMatch(Files::exists);
+
+        shard.getDamagedPartitions().keySet().forEach(partition -> shard.getPartition(partition).clear());
+        flushUntil(() -> segmentFiles.stream().noneMatch(Files::exists));
+    }
+
+    @Test
     void keepsPartitionDamagedAcrossRestartUntilItIsCleared() {
         shard.getPartition(3).markDamaged("injected");
         flushShard();
@@ -136,6 +158,13 @@ class RocksDamageTest {
         var isDurable = new AtomicBoolean();
         shard.getPartition(0).requestFlush(() -> isDurable.set(true));
         tickUntil(isDurable::get);
+    }
+
+    private void flushUntil(BooleanSupplier condition) {
+        RocksFiles.waitUntil(() -> {
+            flushShard();
+            return condition.getAsBoolean();
+        });
     }
 
     private void tickUntil(BooleanSupplier condition) {

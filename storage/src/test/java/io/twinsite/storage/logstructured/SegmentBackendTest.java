@@ -35,7 +35,7 @@ class SegmentBackendTest {
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
             var scrubber = new SegmentScrubber(segments, List.of(index), compactor, epochs, Duration.ZERO);
             var collector =
-                    new GarbageCollector(segments, compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
+                    new GarbageCollector(segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), Hashing.komihash5_0(), prefetcher, prefetcher, epochs, collector);
             var backend = new SegmentBackend(0, shared, appender, cacheSlots);
