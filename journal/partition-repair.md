@@ -27,16 +27,37 @@ eight: a 4 KiB block holds many headers or backlog keys, and a seek fails even f
 file that does not open fails every scan of its family, whatever its key range. A record of RocksDB's log covers a shard.
 Three nodes' flipped bits could thus meet in one partition, so single bits are corrected instead:
 
-- Logs and manifests already use CRC32C. They are corrected only if the database has lost a commit or does not open,
-  because a torn tail must not be "corrected".
+- Logs and manifests already use CRC32C. A log is corrected only if the database may have lost a commit, because a torn
+  tail must not be "corrected".
 - Table files now use CRC32C instead of XXH3, which cannot locate a bit. Random damage passes for one bit with
-  probability bits / 2^32: 8 in a million for 4 KiB, and 6 in 100,000 at the limit of 32 KiB. That risk is accepted, as it
+  probability bits / 2^32: 8 in a million for 4 KiB, and 13 in 100,000 at the limit of 68 KiB, which a backlog's chunks need. That risk is accepted, as it
   is for the WAL's sectors.
 - The fingerprint seed shares a block with partition 0, and all indexes need it. It has a copy outside RocksDB.
 - A flipped bit in `COMMIT_MARKER` looked like a lost commit. It has a checksum now.
 
 **Not built.** Rolling back to the last readable commit when a closed database's log has more damage than one bit. It
 could bring back a cleared partition beside the log of another history, so the engine is still set aside in that case.
+
+## RocksDB's recovery hides losses
+
+The first version trusted a successful open plus a marker with the last sequence number. A review showed that wrong: a
+flipped length makes the rest of a manifest a "torn tail", and a missing middle log is not noticed. The newest log
+satisfied the marker in both cases. The old test flipped bits only in the first record.
+
+| Option | Verdict (only the last was built) |
+|---|---|
+| `track_and_verify_wals_in_manifest` | Checks sizes only, and relies on the manifest |
+| A chain of keys, or a merged counter, in each family | Serializes the shards' commits, or breaks a rollback |
+| The logs' sizes in the marker | A size may include another shard's unsynced commit, or a torn tail |
+| **Each log's first sequence number, the oldest kept log, and the manifest's length at the last open** | Chosen. Before the open, the logs that the manifest still needs must be contiguous up to the marker's number |
+
+Flipping every header bit also found that RocksDB 11.8.1 loops forever on an invalid record with a recycled log's type.
+Invalid tails are therefore removed once the marker proves that they hold no commit. Without a marker of 0.2.0 they stay.
+
+An independent fault test then blocked a partition with one bit in the same blob on three nodes: blobs were verified but
+not corrected. A bit in a table's properties could lose the file, because RocksDB parses them before it verifies them.
+Both are corrected now. **Not built:** repairing one larger or worse damaged record of a backlog, queue or conflict log from
+another replica. It costs the replica, and on all three nodes it blocks the partition.
 
 ## Unwinding
 

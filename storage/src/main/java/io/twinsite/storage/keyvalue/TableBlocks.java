@@ -28,8 +28,8 @@ final class TableBlocks {
 
     private static final Pattern BLOB_MISMATCH = Pattern.compile("(?i)blob.*mismatch|mismatch.*blob");
 
-    /** Bounds the probability that {@link BitErrors} mistakes other damage for one bit. */
-    static final int MAX_BLOCK_BYTES = 32 << 10;
+    /** Bounds the probability that {@link BitErrors} mistakes other damage for one bit. Covers a full chunk of a backlog. */
+    static final int MAX_BLOCK_BYTES = 68 << 10;
 
     static final int COMPRESSION_TYPE_BYTES = 1;
 

@@ -221,7 +221,7 @@ class SalvagingStoreTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void correctsFlippedBitsInBlobsOfBacklog(boolean isScrubbedFirst) throws IOException {
-        writeRecords(KeySpace.MUTATIONS, 4, 4000);
+        writeRecords(KeySpace.MUTATIONS, 1, 64 << 10);
         store.close();
         var _ = RocksFiles.flushFamily(directories.current(), "mutations");
         Path file = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
