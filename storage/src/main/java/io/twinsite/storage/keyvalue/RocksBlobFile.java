@@ -60,7 +60,9 @@ record RocksBlobFile(Path file) {
                         ByteBuffer.wrap(input.readNBytes(RECORD_HEADER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
                 if (header.limit() < RECORD_HEADER_BYTES
                         || !tryCorrectBytes(
-                                header.slice(0, HEADER_CHECKSUM_OFFSET), offset, header.getInt(HEADER_CHECKSUM_OFFSET))) {
+                                header.slice(0, HEADER_CHECKSUM_OFFSET),
+                                offset,
+                                header.getInt(HEADER_CHECKSUM_OFFSET))) {
                     return false;
                 }
                 int contentBytes = Math.toIntExact(header.getLong(0) + header.getLong(Long.BYTES));

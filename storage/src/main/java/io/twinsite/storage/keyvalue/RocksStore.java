@@ -54,9 +54,11 @@ public class RocksStore implements KeyValueStore {
             commitMarker = new CommitMarker(directory);
             commitMarker.verifyFiles();
             DBOptions options = configuration.getDatabaseOptions();
-            database = TableBlocks.readCorrected(directory, () -> configuration.isReadOnly()
-                    ? RocksDB.openReadOnly(options, directory.toString(), configuration.getFamilies(), families)
-                    : RocksDB.open(options, directory.toString(), configuration.getFamilies(), families));
+            database = TableBlocks.readCorrected(
+                    directory,
+                    () -> configuration.isReadOnly()
+                            ? RocksDB.openReadOnly(options, directory.toString(), configuration.getFamilies(), families)
+                            : RocksDB.open(options, directory.toString(), configuration.getFamilies(), families));
         } catch (RocksDBException exception) {
             configuration.close();
             throw translateException(exception);

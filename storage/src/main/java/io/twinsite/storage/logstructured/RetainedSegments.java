@@ -21,7 +21,9 @@ final class RetainedSegments {
 
     List<Segment> selectCollectable(List<Segment> candidates) {
         return lostIndexes.stream().anyMatch(PartitionIndex::isLost)
-                ? candidates.stream().filter(segment -> !segments.contains(segment)).toList()
+                ? candidates.stream()
+                        .filter(segment -> !segments.contains(segment))
+                        .toList()
                 : candidates;
     }
 }

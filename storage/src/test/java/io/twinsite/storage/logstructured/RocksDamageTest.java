@@ -107,7 +107,8 @@ class RocksDamageTest {
             segmentFiles = files.toList();
         }
         engine = new LogStructuredEngine(
-                directory, EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(1 << 20, Duration.ofNanos(50_000)));
+                directory,
+                EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(1 << 20, Duration.ofNanos(50_000)));
         shard = engine.getShard(0);
         assertThat(shard.getDamagedPartitions()).hasSize(PARTITION_COUNT);
 
@@ -115,7 +116,9 @@ class RocksDamageTest {
         flushUntil(() -> engine.getScrubProgress().completedPassCount() > 1);
         assertThat(segmentFiles).isNotEmpty().allMatch(Files::exists);
 
-        shard.getDamagedPartitions().keySet().forEach(partition -> shard.getPartition(partition).clear());
+        shard.getDamagedPartitions()
+                .keySet()
+                .forEach(partition -> shard.getPartition(partition).clear());
         flushUntil(() -> segmentFiles.stream().noneMatch(Files::exists));
     }
 

@@ -34,8 +34,8 @@ class SegmentBackendTest {
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
             var scrubber = new SegmentScrubber(segments, List.of(index), compactor, epochs, Duration.ZERO);
-            var collector =
-                    new GarbageCollector(segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
+            var collector = new GarbageCollector(
+                    segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), Hashing.komihash5_0(), prefetcher, prefetcher, epochs, collector);
             var backend = new SegmentBackend(0, shared, appender, cacheSlots);
