@@ -95,8 +95,7 @@ final class Recovery {
                 new Report(
                         replica.log.getLastPosition(),
                         memberships,
-                        // The others must not wait for a log that this replica cannot supply.
-                        replica.lacksEntry() ? DiskState.UNINITIALIZED : replica.getDiskState(),
+                        isExcludedFromLogFloor() ? DiskState.UNINITIALIZED : replica.getDiskState(),
                         isRecovering,
                         isAuthoritative.getAsBoolean()));
     }
@@ -150,6 +149,17 @@ final class Recovery {
                 || isBlockedAsSoleMember()
                 || reports.isMajorityLost()
                 || (isRecovering && reports.hasNewerHistory());
+    }
+
+    /**
+     * Returns whether the others must not wait for this log, because this replica cannot supply it. With a membership that
+     * no report has confirmed it cannot campaign, but its log stays in the floor while no other reaches its applied index.
+     */
+    private boolean isExcludedFromLogFloor() {
+        return replica.lacksEntry()
+                || (replica.isMembershipUncertain()
+                        && reports.findMissingNodes().isEmpty()
+                        && reports.computeLogFloor().index() >= replica.getAppliedIndex());
     }
 
     private boolean canRecoverByReports() {

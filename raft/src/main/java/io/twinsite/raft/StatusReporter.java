@@ -43,9 +43,13 @@ final class StatusReporter {
     private static boolean isRecovering(RaftGroup group) {
         boolean isRebuilding = group.follower.getLeaderId() != 0 && !group.election.isLogComplete();
         return isRebuilding
-                || group.replica.isDamaged()
+                || needsRepair(group.replica)
                 || group.replica.isReplaying()
                 || (group.recovery.isRecovering() && !group.isRemoved());
+    }
+
+    private static boolean needsRepair(Replica replica) {
+        return replica.isDamaged() || replica.isMembershipUncertain();
     }
 
     private static Role getRole(RaftGroup group) {
@@ -78,7 +82,7 @@ final class StatusReporter {
             return new Diagnosis(BlockedCause.NONE, List.of());
         }
         ReportTable reports = group.recovery.reports;
-        if (group.replica.isDamaged() && reports.findMissingNodes().isEmpty()) {
+        if (needsRepair(group.replica) && reports.findMissingNodes().isEmpty()) {
             return new Diagnosis(BlockedCause.DATA_DAMAGED, List.of());
         } else if (reports.isMajorityLost()) {
             return new Diagnosis(BlockedCause.MAJORITY_LOST, List.of());

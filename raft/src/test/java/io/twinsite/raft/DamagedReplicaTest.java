@@ -120,6 +120,44 @@ class DamagedReplicaTest {
     }
 
     @Test
+    void electsLeaderIfLongestLogLostAppliedEntry() {
+        long value = cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        cluster.network.isolateNode(1);
+        cluster.tryProposeValue(0);
+        cluster.loop.advanceTime(20);
+
+        killNodesAndDamageAppliedEntry(1);
+        cluster.network.healLinks();
+        cluster.nodes.forEach(SimulatedNode::startProcess);
+        assertThat(cluster.getStatus(1, 0).lastIndex())
+                .isGreaterThan(cluster.getStatus(2, 0).lastIndex());
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.nodes)
+                .allSatisfy(
+                        node -> assertThat(cluster.getValues(node.nodeId, 0)).contains(value));
+    }
+
+    @Test
+    void blocksIfOnlyLogWithAppliedEntriesLostOne() {
+        var oldDisk = cluster.getNode(2).copyDisk();
+        cluster.network.isolateNode(3);
+        long value = cluster.commitValues(0, 5);
+
+        killNodesAndDamageAppliedEntry(1);
+        cluster.getNode(2).replaceDisk(oldDisk);
+        cluster.network.healLinks();
+        cluster.nodes.forEach(SimulatedNode::startProcess);
+        cluster.loop.advanceTime(30_000);
+
+        assertThat(cluster.findLeaderId(0)).isZero();
+        assertThat(cluster.getValues(1, 0)).contains(value);
+        assertThat(cluster.getStatus(1, 0).blockedCause()).isEqualTo(BlockedCause.DATA_DAMAGED);
+        assertThat(cluster.getStatus(1, 0).isRecovering()).isTrue();
+    }
+
+    @Test
     void replicasThatLackOldEntrySupplyNewOnesToIntactReplica() {
         cluster.commitValues(0, 5);
         cluster.getNode(2).killProcess();
@@ -172,6 +210,15 @@ class DamagedReplicaTest {
 
     private SimulatedStateMachine getStateMachine(int nodeId, int groupId) {
         return cluster.getNode(nodeId).stateMachines.get(groupId);
+    }
+
+    private void killNodesAndDamageAppliedEntry(int nodeId) {
+        long appliedIndex = cluster.getStatus(nodeId, 0).appliedIndex();
+        cluster.getNode(nodeId).flushEngine();
+        cluster.nodes.forEach(SimulatedNode::killProcess);
+        var disk = cluster.getNode(nodeId).copyDisk();
+        disk.logStore().damageEntry(0, appliedIndex - 1);
+        cluster.getNode(nodeId).replaceDisk(disk);
     }
 
     private void restartWithoutThirdEntryAndEngine(int nodeId) {
