@@ -44,11 +44,12 @@ class RocksDamageIT {
             flipBitInLargestFile(NODES.get(index), ".log", 0.5);
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
-        CLUSTER.getLink().healLink();
-
+        
+        // With the link up, a follower's damaged backlog can be trimmed before its scrub arrives, and needs no repair.
         Conditions.waitUntil(
                 "each node has rebuilt a replica",
                 () -> listRepairCounts().stream().allMatch(count -> count > 0));
+        CLUSTER.getLink().healLink();
         CLUSTER.assertSitesIdentical();
         for (int number = 0; number < DOCUMENT_COUNT; number++) {
             CLUSTER.assertDocument("west", "key-" + number, createBody(number));
