@@ -51,3 +51,13 @@ under locks, purges, elision, clock skew and failover. All the scenario tests pa
 | A site was restored from one backup and then from a newer one. The peer's checkpoint counted the first restore's entries, and hid unsent writes of the second. | A peer that has received under an ID which the source does not remember takes everything that the source retains. |
 
 The last four rows appeared only between seeds 4,000 and 20,000. The runs without a disaster never failed.
+
+## A newer backup after an older one
+
+Adopting the older backup's stream lowers the intact side's checkpoint, and the newer backup has trimmed its log beyond
+it. The intact side took that gap for a loss of its own. With both sides counted as incomplete, the merge revived purged
+documents (simulator seed 110880).
+
+Ignoring every gap after a forgotten stream would hide a real loss, and one highest checkpoint would compare the sequences
+of different histories. So the target keeps the final checkpoint of each replaced stream, 16 bytes per recovery, and
+compares the trimmed sequence with that of the stream which the source last verified.

@@ -95,7 +95,7 @@ class RecoveryFeedTest {
     }
 
     @Test
-    void reportsReplacedHistoryWhenOtherSiteIsRestoredToNewerBackupAfterOlderOne() {
+    void keepsCursorWhenOtherSiteIsRestoredToNewerBackupAfterOlderOne() {
         writeAndConverge("pallet", "0");
         Backup olderBackup = west.createBackup();
         for (int index = 1; index <= 20; index++) {
@@ -109,7 +109,7 @@ class RecoveryFeedTest {
         west.restoreBackup(newerBackup);
         pair.waitUntilConverged();
 
-        assertThat(readPage(cursor).historyReplaced()).isTrue();
+        assertThat(readPage(cursor).historyReplaced()).isFalse();
     }
 
     private ChangePage readPage(ChangeCursor cursor) {

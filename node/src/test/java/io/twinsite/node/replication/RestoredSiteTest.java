@@ -152,6 +152,55 @@ class RestoredSiteTest {
         assertThat(pair.describeConflicts()).containsExactly("RECOVERY old");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsPurgedDocumentDeletedIfNewerBackupFollowsOlderOneOrEmptyDisks(boolean isEmpty) {
+        Backup olderBackup = isEmpty ? PartitionHost.createEmptyBackup() : createBackup();
+        Backup newerBackup = createBackupWithTrimmedLog();
+        restored.writeDocument("pallet", null);
+        pair.advanceTime(Duration.ofSeconds(5));
+        assertThat(intact.readDocuments()).isEmpty();
+
+        restored.restoreBackup(olderBackup);
+        pair.waitUntilConverged();
+        intact.failOver();
+        restored.restoreBackup(newerBackup);
+        pair.waitUntilConverged();
+
+        assertThat(intact.readDocuments()).isEmpty();
+        assertThat(intact.getQueries().getConflictLogLossMillis()).isZero();
+    }
+
+    @Test
+    void keepsDocumentOfNewerBackupThatPeerHasLost() {
+        restored.writeDocument("purged", "old");
+        Backup olderBackup = createBackup();
+        Backup peerBackup = intact.createBackup();
+        restored.writeDocument("lost", "new");
+        Backup newerBackup = createBackupWithTrimmedLog();
+
+        restored.restoreBackup(olderBackup);
+        intact.restoreBackup(peerBackup);
+        pair.waitUntilConverged();
+        restored.forceRecovery();
+        restored.writeDocument("purged", null);
+        pair.waitUntilConverged();
+        pair.advanceTime(Duration.ofSeconds(5));
+        assertThat(intact.readDocuments()).containsOnlyKeys("pallet");
+        restored.restoreBackup(newerBackup);
+        pair.waitUntilConverged();
+
+        assertThat(intact.readDocuments()).containsKey("lost");
+    }
+
+    private Backup createBackupWithTrimmedLog() {
+        for (int index = 1; index <= 20; index++) {
+            restored.writeDocument("pallet", Integer.toString(index));
+            pair.waitUntilConverged();
+        }
+        return restored.createBackup();
+    }
+
     private Backup createBackup() {
         intact.writeDocument("pallet", "old");
         pair.waitUntilConverged();

@@ -27,7 +27,6 @@ final class CommitHistory implements Invariant {
     private final Map<DocumentId, DocumentHistory> documents = new LinkedHashMap<>();
     private @Nullable Disaster latestDisaster;
     private long disasterNanos;
-    private int disasterCount;
 
     private static final class Positions {
         long changeSequence;
@@ -42,7 +41,6 @@ final class CommitHistory implements Invariant {
     void recordDisaster(Disaster disaster) {
         latestDisaster = disaster;
         disasterNanos = scheduler.getNowNanos();
-        disasterCount++;
     }
 
     /** Returns the time of the latest disaster. */
@@ -52,10 +50,6 @@ final class CommitHistory implements Invariant {
 
     boolean isLatestDisaster(Disaster.Kind kind) {
         return latestDisaster != null && latestDisaster.kind() == kind;
-    }
-
-    int getDisasterCount() {
-        return disasterCount;
     }
 
     /** Returns whether {@code site} has never gone backward; only then is its history recorded. */

@@ -75,16 +75,10 @@ final class FeedCopies implements Invariant {
     private boolean readPage(Replica leader) {
         var reader = getReader(leader);
         var page = leader.getQueries().readChanges(reader.cursor, PAGE_LIMIT);
-        // A peer that returns to a newer copy after an older one has trimmed beyond the checkpoint that the older copy
-        // left here, which this side cannot tell from a loss of its own.
-        Violation.checkThat(
-                !page.historyReplaced() || history.getDisasterCount() > 1,
-                "the intact site replaced its stream although its peer went backward at most once",
-                leader,
-                reader.cursor);
-        if (page.omitsDeletes() || page.historyReplaced()) {
+        Violation.checkThat(!page.historyReplaced(), "the intact site replaced its stream", leader, reader.cursor);
+        if (page.omitsDeletes()) {
             Violation.checkThat(
-                    page.historyReplaced() || history.getLastDeleteSequence(leader.group()) > reader.cursor.sequence(),
+                    history.getLastDeleteSequence(leader.group()) > reader.cursor.sequence(),
                     "a cursor expired although no delete follows it",
                     leader,
                     reader.cursor);

@@ -15,6 +15,7 @@ import io.twinsite.store.lock.LockManager;
 import io.twinsite.store.proposal.LeaderState;
 import io.twinsite.store.recovery.FirstHandshake;
 import io.twinsite.store.recovery.MergeCoordinator;
+import io.twinsite.store.recovery.ReplacedStreams;
 import io.twinsite.store.recovery.StaleReadGuard;
 import io.twinsite.store.repair.DamageGuard;
 import io.twinsite.store.shard.StoreCounter;
@@ -37,6 +38,7 @@ public final class InboundStream {
     private final PartitionDictionaries dictionaries;
     private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
+    private final ReplacedStreams replacedStreams;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
 
     /**
@@ -68,6 +70,7 @@ public final class InboundStream {
         this.dictionaries = dictionaries;
         this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
+        this.replacedStreams = new ReplacedStreams(state);
     }
 
     /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
@@ -185,6 +188,7 @@ public final class InboundStream {
         getMissingBodies().resetScanPosition();
         boolean isReplacement = offer.streamId() > knownStreamId;
         if (isReplacement) {
+            replacedStreams.recordFinalCheckpoint();
             state.setValue(HeaderField.INBOUND_STREAM_ID, offer.streamId());
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
             // If the checkpoint comes from a stream that the source has forgotten, any retained entry may be new.
@@ -192,11 +196,14 @@ public final class InboundStream {
             long sharedSequence = isSharedHistory ? offer.startSequence() : offer.trimmedSequence();
             state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), sharedSequence));
         }
-        // The source trims only what this side has acknowledged, so a gap means that this side went backward.
+        // The source trims only what this side has acknowledged, so a gap means that this side went backward,
+        // unless it acknowledged those mutations under a stream ID that has been replaced since.
         if (getAcceptedSequence() < offer.trimmedSequence()) {
             state.setValue(HeaderField.CHECKPOINT, offer.trimmedSequence());
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
-            mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
+            if (!replacedStreams.hasReceivedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {
+                mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
+            }
         }
         if (isReplacement) {
             mergeCoordinator.onPeerStreamReplaced();

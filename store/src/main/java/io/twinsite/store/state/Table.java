@@ -18,6 +18,8 @@ public enum Table {
     DICTIONARIES(6),
     /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
     MERGE_VERSIONS(14),
+    /** ID of each inbound stream that the other site has replaced, to its final checkpoint. */
+    REPLACED_STREAMS(13),
     /** Inbound sequence to the elided write whose body the other site must keep. */
     MISSING_BODIES(8),
     /** Site and document key to the version, far in the future, up to which verdicts may be erased. */
