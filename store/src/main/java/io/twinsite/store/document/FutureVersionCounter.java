@@ -63,7 +63,7 @@ final class FutureVersionCounter {
         if (isDue && isUseful && !isScanning) {
             isScanning = true;
             isOutdated = false;
-            state.addCommitListener(() -> new BatchTask(state, new Scan()).start());
+            state.addCommitListener(() -> new Scan().task.start());
         }
     }
 
@@ -91,6 +91,7 @@ final class FutureVersionCounter {
     }
 
     private final class Scan implements BatchTask.Job {
+        final BatchTask task = new BatchTask(state, this);
         private final long startNanos = context.getMonotonicNanos();
         private final long threshold = getThreshold();
         private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
@@ -107,8 +108,10 @@ final class FutureVersionCounter {
             position = page.nextPosition();
             if (page.isLast()) {
                 publishResult();
+            } else {
+                state.startTimer(context.reserveScanNanos(page.documents().size()), task::start);
             }
-            return !page.isLast();
+            return false;
         }
 
         private void publishResult() {

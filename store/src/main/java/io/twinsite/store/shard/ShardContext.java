@@ -16,6 +16,8 @@ import java.util.random.RandomGenerator;
 
 /** The environment of one shard's partitions. Only the shard's thread may use it. */
 public final class ShardContext {
+    private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
+
     private static final int MAX_SCRATCH_BYTES = 2 << 20;
 
     private final Site site;
@@ -31,6 +33,7 @@ public final class ShardContext {
     private final TimerQueue timers;
     private final AdmissionControl admission;
     private final ChangeRing changeRing;
+    private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
     private final BackgroundQueue backgroundQueue;
@@ -171,6 +174,16 @@ public final class ShardContext {
 
     public BacklogBudget getBacklogBudget() {
         return backlogBudget;
+    }
+
+    /**
+     * Charges {@code documentCount} to the shard's rate for scans that nobody waits for, and returns the delay until the
+     * caller may continue. On cold data each document is a disk read, which the background queue does not count.
+     */
+    public long reserveScanNanos(int documentCount) {
+        long nowNanos = getMonotonicNanos();
+        scanEndNanos = Math.max(scanEndNanos, nowNanos) + documentCount * SCAN_NANOS_PER_DOCUMENT;
+        return scanEndNanos - nowNanos;
     }
 
     public ChangeRing getChangeRing() {
