@@ -37,6 +37,10 @@ public final class MemoryEngine implements StorageEngine {
         return shards.get(shardIndex);
     }
 
+    public MemoryKeyValueStore getStore() {
+        return store;
+    }
+
     public PartitionStorage getPartition(int partition) {
         return getShard(partition % shards.size()).getPartition(partition);
     }

@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
 import io.twinsite.model.EncodedDocument;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.store.api.Change;
@@ -66,19 +67,15 @@ public final class AppliedState {
     public void applyEntry(long index, byte[] payload, @Nullable List<Effect> effects) {
         long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
         var reader = EntryCodec.readHeader(payload, header);
-        if (effects != null) {
-            for (var effect : effects) {
-                applyEffect(effect);
+        try {
+            applyEffects(reader, effects);
+            if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
+                storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
             }
-        } else {
-            while (reader.hasRemaining()) {
-                applyEncodedEffect(reader);
-            }
-            currentView.clear();
-        }
-        flushUnstoredDocument();
-        if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
-            storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
+        } catch (CorruptionException damage) {
+            // The damaged replica still reports and flushes its header, which must match its applied index.
+            EntryCodec.revertHeader(payload, header);
+            throw damage;
         }
         clock.applyReading(index);
         storage.markApplied(index);
@@ -135,6 +132,20 @@ public final class AppliedState {
         boolean mayHaveRemovedKeys =
                 header.getValue(HeaderField.PURGE_FLOOR) > 0 || header.getValue(HeaderField.COPY_START_CHANGE) > 0;
         return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
+    }
+
+    private void applyEffects(ByteReader reader, @Nullable List<Effect> effects) {
+        if (effects != null) {
+            for (var effect : effects) {
+                applyEffect(effect);
+            }
+        } else {
+            while (reader.hasRemaining()) {
+                applyEncodedEffect(reader);
+            }
+            currentView.clear();
+        }
+        flushUnstoredDocument();
     }
 
     /** Applies the next effect. Documents go to storage as the leader encoded them. */

@@ -61,10 +61,14 @@ public final class EntryCodec {
 
     /** Applies the entry's differences to {@code header}, and returns a reader positioned at its first effect. */
     static ByteReader readHeader(byte[] entry, PartitionHeader header) {
-        var reader = new ByteReader(entry);
-        ClusterVersion.requireSupported("partition", reader.readByte());
+        var reader = openEntry(entry);
         header.applyDelta(reader);
         return reader;
+    }
+
+    /** Undoes {@link #readHeader} of the same {@code entry}. */
+    static void revertHeader(byte[] entry, PartitionHeader header) {
+        header.revertDelta(openEntry(entry));
     }
 
     static Effect readEffect(ByteReader reader) {
@@ -88,6 +92,12 @@ public final class EntryCodec {
             case DELETE_RECORD -> new Effect.SetRecord(reader.readByte(), reader.readBytes(), null);
             default -> throw new MalformedDataException("unknown effect: code=" + code);
         };
+    }
+
+    private static ByteReader openEntry(byte[] entry) {
+        var reader = new ByteReader(entry);
+        ClusterVersion.requireSupported("partition", reader.readByte());
+        return reader;
     }
 
     private static Effect readRecordOrRemoval(ByteReader reader) {

@@ -38,6 +38,14 @@ public final class PartitionHeader {
     }
 
     void applyDelta(ByteReader reader) {
+        addDelta(reader, 1);
+    }
+
+    void revertDelta(ByteReader reader) {
+        addDelta(reader, -1);
+    }
+
+    private void addDelta(ByteReader reader, int sign) {
         long fieldMask = reader.readVarLong();
         if (fieldMask >>> FIELD_COUNT != 0) {
             throw new MalformedDataException(
@@ -45,7 +53,7 @@ public final class PartitionHeader {
         }
         for (; fieldMask != 0; fieldMask &= fieldMask - 1) {
             long zigzag = reader.readVarLong();
-            values[Long.numberOfTrailingZeros(fieldMask)] += (zigzag >>> 1) ^ -(zigzag & 1);
+            values[Long.numberOfTrailingZeros(fieldMask)] += sign * ((zigzag >>> 1) ^ -(zigzag & 1));
         }
     }
 }

@@ -9,6 +9,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
+import io.twinsite.storage.memory.MemoryKeyValueStore;
 import io.twinsite.store.Partition;
 import io.twinsite.store.api.Condition;
 import io.twinsite.store.api.ConflictFilter;
@@ -122,6 +123,10 @@ public final class TestSite {
 
     public ShardContext getContext() {
         return leader.context;
+    }
+
+    public MemoryKeyValueStore getKeyValueStore() {
+        return leader.engine.getStore();
     }
 
     public PartitionQueries getQueries() {
