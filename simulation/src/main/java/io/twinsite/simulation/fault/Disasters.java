@@ -76,8 +76,14 @@ final class Disasters {
         if (hasOperator) {
             return Fault.SKIPPED;
         }
-        recordDisaster(Kind.PARTIAL);
         List<SimulatedNode> nodes = pickTwoNodes();
+        // The recovery discards both nodes' data, so a record that is damaged on the survivor would lose all three
+        // copies. Only a client's write or an operator ends such a loss (docs/repair.md).
+        if (cluster.getNodes(site).stream()
+                .anyMatch(node -> !nodes.contains(node) && diskFaults.mayHaveDamagedRecords(node))) {
+            return Fault.SKIPPED;
+        }
+        recordDisaster(Kind.PARTIAL);
         nodes.forEach(SimulatedNode::cutPower);
         scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), this::forceRecovery);
         // A sole survivor may restart or lose its disk too, after which the operator must recover again.
