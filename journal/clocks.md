@@ -46,3 +46,10 @@ The third needs a tombstone to be purged during a step of both sites, so only th
 
 A process that starts while both sites are ahead has seen no step, so it can still purge a future tombstone. A site that
 recovers while its running time is ahead answers `unknown` for replaced writes until that time.
+
+## The scan for future versions was not paced
+
+An upgraded partition has no limit for its versions, so its first leader scans it. On the production profile all three
+first starts after an upgrade had a write p99 of 640-760 ms and about 2,700 failed requests, with 1.3-2.4 page reads per
+write on the read-ahead threads. The first guess was an importer that had fallen out of the change ring; a restart on
+the same data did not show it. The background queue limits a shard's time, not its disk reads, so the scan now has a rate.
