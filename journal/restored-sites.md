@@ -31,6 +31,16 @@ Its handshake and its exchange of documents are each one step.
   removes a purged document answers this side's scan, a round trip later. The simulator found reads of deleted documents
   in that window. The refusal now lasts until the merge ends.
 
+## A backup whose clock is in the future
+
+The end of the retained history is a timestamp, so every forgotten write must be above it. Lowering the hybrid clock
+(rule 8) breaks that. Capping the timestamp at the wall clock was wrong, because the restore is later than the forgotten
+writes (simulator seeds 522705 and 536865). A timestamp that is ahead of the wall clock now counts as 0, so every
+displaced version gets a record. Lowering the clock also lowers the stored end.
+
+One case remains: the backup predates the correction, and the wall clock has passed the backup's hybrid clock by the time
+of the restore. Only the intact side has seen the timestamps fall, and no stream entry reports that.
+
 ## Checking it in the simulator
 
 `RecoveryReads` first required a restored site to be as new as the intact one at the time of the restore. That was wrong:

@@ -33,6 +33,7 @@ import io.twinsite.store.compression.BodyDecoder;
 import io.twinsite.store.compression.CompressionSettings;
 import io.twinsite.store.compression.DictionaryRegistry;
 import io.twinsite.store.shard.ShardContext;
+import io.twinsite.store.shard.SiteTime;
 import io.twinsite.store.state.Table;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -45,7 +46,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** One site's partition and replicator, over a Raft log that commits a turn after each proposal. */
-final class PartitionHost implements NodeClock, ReplicatedLog {
+final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     private static final long EPOCH_NANOS = 1_800_000_000_000_000_000L;
     private static final int REMOTE_NODE = 1;
     private static final CompressionSettings COMPRESSION = new CompressionSettings(256, 4096, Duration.ofMinutes(5));
@@ -58,6 +59,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     final List<AcknowledgedWrite> survivingWrites = new ArrayList<>();
 
     long clockOffsetNanos;
+    boolean isSiteTimeConfirmed;
     boolean linkStalled;
 
     /** While false, this site answers handshakes but starts none. */
@@ -103,6 +105,16 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
     @Override
     public long getWallNanos() {
         return EPOCH_NANOS + pair.nowNanos + clockOffsetNanos;
+    }
+
+    @Override
+    public long getNanos() {
+        return getWallNanos();
+    }
+
+    @Override
+    public boolean isConfirmed() {
+        return isSiteTimeConfirmed;
     }
 
     @Override
@@ -289,6 +301,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog {
                 new DictionaryRegistry(COMPRESSION, Runnable::run),
                 new ClusterVersion(isEarlierRelease ? ClusterVersion.V1 : ClusterVersion.LATEST),
                 _ -> recordCommittedWrites());
+        context.setSiteTime(this);
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0]);

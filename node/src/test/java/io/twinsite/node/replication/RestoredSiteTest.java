@@ -41,6 +41,36 @@ class RestoredSiteTest {
         assertThat(intact.getQueries().getConflictLogLossMillis()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsForgottenVersionIfClockWasLoweredAfterBackup(boolean hasFailedOverBeforeBackup) {
+        writeWithFutureClock(Duration.ofHours(1));
+        if (hasFailedOverBeforeBackup) {
+            pair.setLinkStalled(true);
+            restored.failOver();
+            restored.writeDocument("future", "second");
+        }
+        Backup backup = restored.createBackup();
+        correctClock();
+
+        replaceForgottenVersion(backup, Duration.ofSeconds(1));
+
+        assertThat(pair.describeConflicts()).contains("RECOVERY forgotten");
+    }
+
+    @Test
+    void recordsForgottenVersionIfClockWasLoweredBetweenFailoverAndBackup() {
+        writeWithFutureClock(Duration.ofSeconds(30));
+        pair.setLinkStalled(true);
+        restored.failOver();
+        correctClock();
+        Backup backup = restored.createBackup();
+
+        replaceForgottenVersion(backup, Duration.ofSeconds(40));
+
+        assertThat(pair.describeConflicts()).contains("RECOVERY forgotten");
+    }
+
     @Test
     void recordsForgottenVersionThatQueuedWriteReplacesAfterFailover() {
         restoreWithLinkCut(true);
@@ -191,6 +221,28 @@ class RestoredSiteTest {
         pair.waitUntilConverged();
 
         assertThat(intact.readDocuments()).containsKey("lost");
+    }
+
+    private void writeWithFutureClock(Duration offset) {
+        restored.clockOffsetNanos = offset.toNanos();
+        restored.writeDocument("future", "first");
+        pair.waitUntilConverged();
+    }
+
+    private void correctClock() {
+        restored.clockOffsetNanos = 0;
+        restored.isSiteTimeConfirmed = true;
+        pair.advanceTime(Duration.ofSeconds(2));
+    }
+
+    private void replaceForgottenVersion(Backup backup, Duration restoreDelay) {
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+        pair.advanceTime(restoreDelay);
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
     }
 
     private Backup createBackupWithTrimmedLog() {

@@ -74,6 +74,9 @@ public final class PartitionClock {
         // A leader of version 1 would not cap the arrival times of queued writes.
         if (context.getSiteTime().isConfirmed() && context.getClusterVersion().isActive(ClusterVersion.V2)) {
             state.setValue(HeaderField.HYBRID_CLOCK, nowNanos);
+            state.setValue(
+                    HeaderField.BRANCH_END_TIMESTAMP,
+                    Math.min(nowNanos, state.getValue(HeaderField.BRANCH_END_TIMESTAMP)));
             returnListener.accept(nowNanos);
         }
     }

@@ -36,12 +36,7 @@ public final class StreamIdentity {
             // A queued write lands with its arrival time, so with a queue the previous, lower value stays.
             if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
                     && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-                // A hybrid clock that is ahead of the wall clock may have been lowered in the forgotten history.
-                state.setValueLazily(
-                        HeaderField.BRANCH_END_TIMESTAMP,
-                        Math.min(
-                                state.getValue(HeaderField.HYBRID_CLOCK),
-                                state.getContext().getWallNanos()));
+                state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, getPastTimestamp(HeaderField.HYBRID_CLOCK));
             }
         }
     }
@@ -116,7 +111,16 @@ public final class StreamIdentity {
         }
         return isTargetVerified()
                 ? state.getValue(HeaderField.HYBRID_CLOCK)
-                : state.getValue(HeaderField.BRANCH_END_TIMESTAMP);
+                : getPastTimestamp(HeaderField.BRANCH_END_TIMESTAMP);
+    }
+
+    /**
+     * Returns the timestamp in {@code field}, or 0 if it is ahead of the wall clock. A forgotten history may have lowered
+     * the hybrid clock from such a timestamp, to a value that this side cannot know.
+     */
+    private long getPastTimestamp(HeaderField field) {
+        long timestamp = state.getValue(field);
+        return timestamp <= state.getContext().getWallNanos() ? timestamp : 0;
     }
 
     /** Takes a stream ID above both the present one and {@code knownStreamId}, which fences them at the target. */
