@@ -21,6 +21,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDamageIT {
     // The small log is compacted, so only another replica can supply a partition.
@@ -32,29 +34,33 @@ class RocksDamageIT {
     private static final int DOCUMENT_COUNT = 900;
     private static final int RANDOM_BYTES_PER_BODY = 96 << 10;
 
-    @Test
-    void keepsUnshippedWritesWithFlippedBitsOnEveryNode() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsUnshippedWritesWithFlippedBitsOnEveryNode(boolean replicatesDuringRepair) throws IOException {
+        String prefix = replicatesDuringRepair ? "linked-" : "key-";
         CLUSTER.getLink().cutLink();
-        writeDocuments("key-");
+        writeDocuments(prefix);
 
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < NODES.size(); index++) {
-            flipBitInBacklog(NODES.get(index), findFirstKey("key-", index));
+            flipBitInBacklog(NODES.get(index), findFirstKey(prefix, index));
             flipBitInLargestFile(NODES.get(index), ".sst", 0);
             flipBitInLargestFile(NODES.get(index), ".log", 0.5);
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
-        
+
         // With the link up, a follower's damaged backlog can be trimmed before its scrub arrives, and needs no repair.
-        Conditions.waitUntil(
-                "each node has rebuilt a replica",
-                () -> listRepairCounts().stream().allMatch(count -> count > 0));
+        if (!replicatesDuringRepair) {
+            Conditions.waitUntil(
+                    "each node has rebuilt a replica",
+                    () -> listRepairCounts().stream().allMatch(count -> count > 0));
+        }
         CLUSTER.getLink().healLink();
         CLUSTER.assertSitesIdentical();
         for (int number = 0; number < DOCUMENT_COUNT; number++) {
-            CLUSTER.assertDocument("west", "key-" + number, createBody(number));
+            CLUSTER.assertDocument("west", prefix + number, createBody(number));
         }
-        assertThat(listRepairCounts()).containsOnly(1L);
+        assertThat(listRepairCounts()).isSubsetOf(0L, 1L);
         for (String node : NODES) {
             assertThat(getDataDirectory(node).resolve("quarantine")).doesNotExist();
         }
