@@ -4,6 +4,7 @@ import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.store.api.RecoveryState;
 import java.util.List;
 import java.util.Optional;
@@ -49,8 +50,18 @@ public final class Quiescence {
                 && status.trimmedSequence() == status.lastSequence()
                 && status.lockCount() + status.deferredCount() + status.missingBodyCount() == 0
                 && status.recoveryState() == RecoveryState.NONE
-                && listBusyStreams(leader).isEmpty()
+                && areStreamsIdle(leader)
                 && listMembers(cluster, leader).stream().allMatch(Replica::isIntact);
+    }
+
+    // A stream's status reads its backlog, and the server reports damage there in the same way.
+    private static boolean areStreamsIdle(Replica leader) {
+        try {
+            return listBusyStreams(leader).isEmpty();
+        } catch (DamagedPartitionException damage) {
+            leader.getShard().getDamageBarrier().reportDamage(damage);
+            return false;
+        }
     }
 
     private static List<ReplicatorStatus.StreamStatus> listBusyStreams(Replica replica) {
