@@ -34,6 +34,10 @@ future version would excuse any timestamp. 2,300 seeds passed. Three mutants:
 
 The third needs a tombstone to be purged during a step of both sites, so only the scripted tests guard it.
 
+Seed 647039 showed that the time before the first step is not a safe floor limit. A node restarted just after a correction
+and took its peers' running time, which was still 5 minutes ahead. That stayed its limit, so during the next forward step
+it purged tombstones from the first. The limit is now the lowest time before any step, until the original time returns.
+
 ## Rejected without building
 
 | Option | Why not |
@@ -44,7 +48,8 @@ The third needs a tombstone to be purged during a step of both sites, so only th
 
 ## Limits
 
-A process that starts while both sites are ahead has seen no step, so it can still purge a future tombstone. A site that
+A process that starts while both sites are ahead has seen no step, so it can still purge a future tombstone. So can one
+that started ahead, was corrected, and sees both sites step to its starting time again. A site that
 recovers while its running time is ahead answers `unknown` for replaced writes until that time.
 
 ## The scan for future versions was not paced

@@ -36,7 +36,10 @@ public final class SiteClock implements SiteTime {
     /** Keeps its last value while the other site is silent. */
     private OptionalLong remoteOffset = OptionalLong.empty();
 
+    /** The lowest running offset before any large step since the running time left {@link #originalOffsetNanos}. */
     private OptionalLong floorLimitOffset = OptionalLong.empty();
+
+    private long originalOffsetNanos;
     private long floorLimitEndNanos;
     private long nextEvaluationNanos;
     private long pendingStepEvaluationCount;
@@ -99,7 +102,7 @@ public final class SiteClock implements SiteTime {
             source = Source.RUNNING_TIME;
         }
         followAgreedStep();
-        if (nowNanos - floorLimitEndNanos >= 0 || isNear(floorLimitOffset, runningOffsetNanos)) {
+        if (nowNanos - floorLimitEndNanos >= 0 || isNear(originalOffsetNanos, runningOffsetNanos)) {
             floorLimitOffset = OptionalLong.empty();
         }
     }
@@ -218,10 +221,14 @@ public final class SiteClock implements SiteTime {
         return isNear(samples.findMajorityOffset(siteOffset.getAsLong()), siteOffset.getAsLong());
     }
 
-    // The floor limit keeps the offset before the first step, so the correction of a backward step limits nothing.
+    // A process may have started ahead, so any offset that it has had may be the true one, and the lowest is the limit.
+    // A return to the original offset removes the limit, so the correction of a backward step limits nothing.
     private void followSiteTime() {
         if (isFar(siteOffset, runningOffsetNanos)) {
-            floorLimitOffset = OptionalLong.of(floorLimitOffset.orElse(runningOffsetNanos));
+            if (floorLimitOffset.isEmpty()) {
+                originalOffsetNanos = runningOffsetNanos;
+            }
+            floorLimitOffset = OptionalLong.of(Math.min(runningOffsetNanos, floorLimitOffset.orElse(Long.MAX_VALUE)));
             floorLimitEndNanos = clock.getMonotonicNanos() + FLOOR_LIMIT_DURATION_NANOS;
         }
         runningOffsetNanos = siteOffset.getAsLong();

@@ -83,6 +83,29 @@ final class SiteClockTest implements NodeClock {
     }
 
     @Test
+    void limitsFloorToCorrectedTimeAfterStartingAhead() {
+        siteClock.recordRunningTime(2, getTrueNanos() + STEP.toNanos());
+        assertThat(getRunningOffset()).isEqualTo(STEP);
+        runWithOffsets(Duration.ZERO, Duration.ZERO);
+
+        runWithOffsets(YEAR, YEAR);
+
+        assertThat(getRunningOffset()).isEqualTo(YEAR);
+        assertThat(siteClock.getFloorLimitNanos()).isEqualTo(getTrueNanos());
+    }
+
+    @Test
+    void removesFloorLimitAfterReturningToOriginalTime() {
+        runWithOffsets(Duration.ZERO, Duration.ZERO);
+        runWithOffsets(STEP.negated(), STEP.negated());
+        runWithOffsets(YEAR, YEAR);
+
+        runWithOffsets(Duration.ZERO, Duration.ZERO);
+
+        assertThat(siteClock.getFloorLimitNanos()).isEqualTo(getTrueNanos());
+    }
+
+    @Test
     void purgesByEarlierSiteAfterOperatorAcceptsStep() {
         runWithOffsets(Duration.ZERO, Duration.ZERO);
         runWithOffsets(YEAR, Duration.ZERO);
