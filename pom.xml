@@ -8,22 +8,22 @@
   <description>Two live document stores, kept identical by a change-stream replicator.</description>
 
   <modules>
-    <module>model</module>
-    <module>files</module>
-    <module>raft</module>
-    <module>storage</module>
-    <module>storage-testing</module>
-    <module>store</module>
-    <module>replicator</module>
-    <module>node</module>
+    <module>core/model</module>
+    <module>core/files</module>
+    <module>core/raft</module>
+    <module>core/storage</module>
+    <module>core/storage-testing</module>
+    <module>core/partition</module>
+    <module>core/replicator</module>
+    <module>core/shard</module>
     <module>protocol</module>
     <module>server</module>
-    <module>tools</module>
-    <module>simulation</module>
-    <module>fuzz</module>
+    <module>cli</module>
+    <module>verification/simulation</module>
+    <module>verification/fuzz</module>
     <module>distribution</module>
     <module>benchmarks</module>
-    <module>audit</module>
+    <module>verification/audit</module>
   </modules>
 
   <properties>
@@ -230,6 +230,7 @@
                     <includes>
                       <include>examples/java/src/**/*.java</include>
                       <include>experiments/**/*.java</include>
+                      <include>verification/models/**/*.java</include>
                     </includes>
                   </java>
                 </configuration>

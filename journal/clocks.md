@@ -12,7 +12,7 @@ than an hour for 10 s, so that the node could hand over its leaderships. `WrongC
 [Rule 8](../docs/replication-rules.md#8-clocks): keep a running time on the monotonic clock, follow a large step only on
 the evidence of both sites, and let the hybrid clock return.
 
-`experiments/replication-model/check_clocks.py` finds no violation in 6.5 million states, and one for each of nine
+`verification/models/replication/check_clocks.py` finds no violation in 6.5 million states, and one for each of nine
 shortcuts. Two of them were in the rule as first written:
 
 | Shortcut | Violation | Correction |

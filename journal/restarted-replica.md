@@ -49,7 +49,7 @@ An earlier counterexample was a bug in the model: a candidate accepted entries w
 
 ## Results
 
-See [the model's README](../experiments/restarted-replica-model/README.md) for the bounds, the state counts, the
+See [the model's README](../verification/models/restarted-replica/README.md) for the bounds, the state counts, the
 mutants and what is not modelled. [Empty disks](empty-disks.md) later got a stricter rule than old ones.
 
 ## A sole voter has nobody to ask

@@ -29,7 +29,7 @@ In a site of five nodes, wiping the three that hold a partition leaves the old t
 
 ## Seeded bugs
 
-The first failing seed of `experiments/seeded-bugs/run.sh`, starting from seed 0:
+The first failing seed of `verification/seeded-bugs/run.sh`, starting from seed 0:
 
 | Bug | At 3e2c8c2 | At 07e1995 | Reported at 07e1995 as |
 |---|--:|--:|---|

@@ -21,7 +21,7 @@ Each usually takes one byte.
 
 ## Shortcuts that fail
 
-`experiments/replication-model/check_model.py` explores every interleaving for one document, and finds a violated promise
+`verification/models/replication/check_model.py` explores every interleaving for one document, and finds a violated promise
 for each of eleven shortcuts. These concern the metadata:
 
 | Shortcut | Why it fails |

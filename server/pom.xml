@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinsite</groupId>
-      <artifactId>twinsite-node</artifactId>
+      <artifactId>twinsite-shard</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

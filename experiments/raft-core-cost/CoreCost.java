@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 /**
  * Measures the CPU time of the Raft core alone: three nodes with 1,024 groups on one thread, without I/O.
  *
- * <p>Run with {@code java -cp model/target/classes:raft/target/classes experiments/raft-core-cost/CoreCost.java}.
+ * <p>Run with {@code java -cp core/model/target/classes:core/raft/target/classes experiments/raft-core-cost/CoreCost.java}.
  */
 final class CoreCost implements NodeClock {
     private static final int GROUP_COUNT = 1_024;

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Enforces the module dependency table, and that the modules which the simulator runs are deterministic. */
 class ArchitectureTest {
-    private static final String DETERMINISTIC_MODULES = "model raft store replicator node";
+    private static final String DETERMINISTIC_MODULES = "model raft partition replicator shard";
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile("""
             java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode).*
             | java\\.time\\.\\w+\\.now\\(\\)
@@ -37,11 +37,11 @@ class ArchitectureTest {
             files      | files
             raft       | model
             storage    | model files
-            store      | model raft storage
+            partition  | model raft storage
             replicator | model
-            node       | model raft storage store replicator
+            shard      | model raft storage partition replicator
             protocol   | model files
-            server     | model files raft storage store replicator node protocol
+            server     | model files raft storage partition replicator shard protocol
             tools      | model files protocol
             """)
     void moduleUsesOnlyItsDeclaredDependencies(String module, String dependencies) {

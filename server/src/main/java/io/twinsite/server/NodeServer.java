@@ -1,13 +1,8 @@
 package io.twinsite.server;
 
 import io.netty.channel.EventLoop;
-import io.twinsite.node.Shard;
-import io.twinsite.node.ShardEnvironment;
-import io.twinsite.node.ShardSettings;
-import io.twinsite.node.ShardTransport;
-import io.twinsite.node.routing.LeaderDirectory;
-import io.twinsite.node.space.DiskMonitor;
-import io.twinsite.node.space.SpaceLevel;
+import io.twinsite.partition.compression.CompressionSettings;
+import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
@@ -18,16 +13,21 @@ import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.peer.PeerAcceptor;
+import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.server.peer.PeerIdentity;
-import io.twinsite.server.peer.PeerLane;
 import io.twinsite.server.peer.Sockets;
 import io.twinsite.server.scheduling.SchedulingPolicy;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.server.shard.ShardRunner;
 import io.twinsite.server.upgrade.VersionNegotiator;
-import io.twinsite.store.compression.CompressionSettings;
-import io.twinsite.store.compression.DictionaryRegistry;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.ShardEnvironment;
+import io.twinsite.shard.ShardSettings;
+import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.space.DiskMonitor;
+import io.twinsite.shard.space.SpaceLevel;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,11 +108,11 @@ final class NodeServer {
         httpPort.acceptConnections(
                 List.of(Sockets.createEventLoop("http")), HttpApi.createChannelInitializer(services, membership));
         new VersionNegotiator(services).startNegotiation();
-        var lanes = new ArrayList<PeerLane>();
-        lanes.add(services.rpc().getLane());
-        runners.forEach(runner -> lanes.add(runner.getLane()));
+        var lanes = new ArrayList<PeerChannel>();
+        lanes.add(services.rpc().getPeerChannel());
+        runners.forEach(runner -> lanes.add(runner.getPeerChannel()));
         peerPort.acceptConnections(List.of(controlLoop), new PeerAcceptor(lanes));
-        lanes.forEach(PeerLane::startDialing);
+        lanes.forEach(PeerChannel::startDialing);
         var _ = controlLoop.scheduleWithFixedDelay(
                 new SchedulingPolicy(config.shardCount(), config.tuning().pinShards())::applyToAllThreads,
                 0,

@@ -1,8 +1,6 @@
 package io.twinsite.server;
 
 import io.netty.handler.ssl.SslContext;
-import io.twinsite.node.NodeId;
-import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
@@ -10,6 +8,8 @@ import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.shard.ShardGroup;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.routing.LeaderDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a running node that its KV and HTTP front ends use. All are thread-safe. */

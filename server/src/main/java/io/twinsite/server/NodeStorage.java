@@ -1,10 +1,10 @@
 package io.twinsite.server;
 
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.node.space.DiskMonitor;
-import io.twinsite.node.space.DiskReserve;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
+import io.twinsite.shard.space.DiskMonitor;
+import io.twinsite.shard.space.DiskReserve;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.ScrubProgress;

@@ -1,7 +1,6 @@
 package io.twinsite.server;
 
-import io.twinsite.node.ShardSettings;
-import io.twinsite.node.placement.InitialPlacement;
+import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
@@ -9,7 +8,8 @@ import io.twinsite.raft.Membership;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.server.peer.ClusterMembers;
-import io.twinsite.store.shard.StoreSettings;
+import io.twinsite.shard.ShardSettings;
+import io.twinsite.shard.placement.InitialPlacement;
 import java.util.List;
 import java.util.TreeMap;
 

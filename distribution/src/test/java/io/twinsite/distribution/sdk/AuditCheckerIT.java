@@ -6,13 +6,13 @@ import static io.twinsite.distribution.fixture.Commands.runCommand;
 
 import org.junit.jupiter.api.Test;
 
-/** Runs the unit tests of the checker in {@code audit-nodejs/}, which need neither a cluster nor npm packages. */
+/** Runs the unit tests of the checker in {@code verification/audit-nodejs/}, which need neither a cluster nor npm packages. */
 class AuditCheckerIT {
     @Test
     void rejectsEachTamperedHistory() {
         Examples.assumeNodeIsInstalled();
 
-        runCommand(createCommand("node", "--test", "audit-nodejs/check/checker.test.js")
+        runCommand(createCommand("node", "--test", "verification/audit-nodejs/check/checker.test.js")
                         .directory(CHECKOUT.toFile()))
                 .assertSuccess();
     }

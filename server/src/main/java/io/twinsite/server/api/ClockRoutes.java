@@ -1,7 +1,6 @@
 package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ClockAcceptance;
 import io.twinsite.protocol.http.ProblemCode;
@@ -14,6 +13,7 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.security.Permission;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;

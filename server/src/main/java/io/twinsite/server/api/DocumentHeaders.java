@@ -2,11 +2,11 @@ package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.twinsite.model.Content;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.Parameters;
-import io.twinsite.store.api.Condition;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -2,6 +2,7 @@ package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
@@ -12,7 +13,6 @@ import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
-import io.twinsite.store.api.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

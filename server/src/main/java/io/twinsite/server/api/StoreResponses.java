@@ -2,14 +2,14 @@ package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiResponse;
-import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Response;
 
 /** Translates the store's responses to HTTP. */
 final class StoreResponses {

@@ -3,6 +3,8 @@ package io.twinsite.server.api;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
+import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.api.WriteEvidence;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.VerdictResult;
@@ -19,8 +21,6 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Parameters;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
-import io.twinsite.store.api.Verdict;
-import io.twinsite.store.api.WriteEvidence;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.twinsite.server.conflict;
 
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.server.gateway.LeaderRouter;
-import io.twinsite.store.api.ConflictFilter;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;

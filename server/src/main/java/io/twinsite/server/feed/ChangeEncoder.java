@@ -4,8 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.twinsite.model.Key;
-import io.twinsite.store.api.Change;
-import io.twinsite.store.api.ChangeCursor;
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.ChangeCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 

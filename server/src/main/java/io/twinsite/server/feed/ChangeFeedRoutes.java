@@ -1,7 +1,6 @@
 package io.twinsite.server.feed;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.LeaderRouter;
@@ -10,6 +9,7 @@ import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package io.twinsite.server.feed;
 
-import io.twinsite.node.NodeId;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
-import io.twinsite.store.api.ChangeCursor;
-import io.twinsite.store.api.ChangePage;
+import io.twinsite.shard.NodeId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

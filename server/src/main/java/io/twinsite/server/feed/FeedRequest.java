@@ -1,10 +1,10 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.protocol.config.IndexLists;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.Parameters;
-import io.twinsite.store.api.Change;
-import io.twinsite.store.api.ChangeCursor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,8 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
@@ -7,9 +10,6 @@ import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
-import io.twinsite.store.api.Change;
-import io.twinsite.store.api.ChangeCursor;
-import io.twinsite.store.api.ChangePage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,12 +2,12 @@ package io.twinsite.server.gateway;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
-import io.twinsite.node.routing.LeaderDirectory;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.routing.LeaderDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,15 +2,15 @@ package io.twinsite.server.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.node.Shard;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.shard.Shard;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
-import io.twinsite.store.Partition;
-import io.twinsite.store.api.PartitionQueries;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

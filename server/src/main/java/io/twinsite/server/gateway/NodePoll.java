@@ -1,7 +1,7 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

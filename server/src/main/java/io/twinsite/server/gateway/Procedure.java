@@ -1,7 +1,7 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
+import io.twinsite.shard.NodeId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -2,9 +2,9 @@ package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.MapRevision;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.kv.ClusterMap;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
 import java.util.function.Consumer;
 
 /** What the KV port needs from its node. Thread-safe. */

@@ -2,12 +2,12 @@ package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.MapRevision;
-import io.twinsite.node.routing.LeaderDirectory.LeaderMap;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.server.NodeServices;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
+import io.twinsite.shard.routing.LeaderDirectory.LeaderMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -5,14 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
-import io.twinsite.store.api.Condition;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Update;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and authorizes a document command, and translates it into a store request. */

@@ -3,13 +3,13 @@ package io.twinsite.server.kv;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.shard.TimedCallback;
-import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
 
 /** Carries one connection's document commands to their shards, and the responses back. */
 final class RequestDispatcher {

@@ -4,12 +4,12 @@ import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
-import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Response;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

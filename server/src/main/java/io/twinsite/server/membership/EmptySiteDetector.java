@@ -1,10 +1,10 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.node.NodeId;
-import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.node.NodeId;
-import io.twinsite.node.placement.PossibleHolders;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.placement.PossibleHolders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.node.routing.LeaderDirectory;
-import io.twinsite.node.routing.MapEpochs;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.ConfigFiles;
+import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.routing.MapEpochs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;

@@ -3,11 +3,11 @@ package io.twinsite.server.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -3,12 +3,12 @@ package io.twinsite.server.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,13 +1,13 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.node.NodeId;
-import io.twinsite.node.placement.PlacementNode;
-import io.twinsite.node.placement.PlacementOrder;
-import io.twinsite.node.placement.PlacementPlanner;
-import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Deadline;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.placement.PlacementNode;
+import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.PlacementPlanner;
+import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,15 +2,15 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.node.NodeId;
-import io.twinsite.node.placement.PlacementOrder;
-import io.twinsite.node.placement.SiteReplicas;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.shard.ShardGroup;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

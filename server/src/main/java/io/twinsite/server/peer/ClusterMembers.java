@@ -1,9 +1,9 @@
 package io.twinsite.server.peer;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

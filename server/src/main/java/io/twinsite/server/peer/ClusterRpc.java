@@ -4,8 +4,8 @@ import io.netty.channel.EventLoop;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.node.FrameKind;
-import io.twinsite.node.NodeId;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ public final class ClusterRpc implements PeerListener {
 
     private final NodeId self;
     private final EventLoop eventLoop;
-    private final PeerLane lane;
+    private final PeerChannel lane;
     private final Executor handlerExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
     private final Set<NodeId> connectedPeers = ConcurrentHashMap.newKeySet();
@@ -41,10 +41,10 @@ public final class ClusterRpc implements PeerListener {
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
         this.self = identity.self();
         this.eventLoop = eventLoop;
-        lane = new PeerLane(LANE_INDEX, eventLoop, identity, members, this);
+        lane = new PeerChannel(LANE_INDEX, eventLoop, identity, members, this);
     }
 
-    public PeerLane getLane() {
+    public PeerChannel getPeerChannel() {
         return lane;
     }
 

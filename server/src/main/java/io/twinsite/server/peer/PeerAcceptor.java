@@ -12,11 +12,11 @@ import java.util.List;
 
 /** Reads the preamble of each accepted connection and moves the connection to its lane. Runs on one event loop. */
 public final class PeerAcceptor extends ChannelInitializer<Channel> {
-    private final List<PeerLane> lanes;
+    private final List<PeerChannel> lanes;
     private final RefusalLog refusalLog = new RefusalLog();
 
     /** {@code lanes} must be in order of lane index. */
-    public PeerAcceptor(List<PeerLane> lanes) {
+    public PeerAcceptor(List<PeerChannel> lanes) {
         this.lanes = List.copyOf(lanes);
     }
 
@@ -36,16 +36,16 @@ public final class PeerAcceptor extends ChannelInitializer<Channel> {
             if (isMoving || received.readableBytes() < Preamble.SIZE_BYTES) {
                 return;
             }
-            int laneIndex = Preamble.decodeLaneIndex(received);
-            if (laneIndex >= lanes.size()) {
+            int channelIndex = Preamble.decodeChannelIndex(received);
+            if (channelIndex >= lanes.size()) {
                 throw new MalformedDataException("the peer has a larger shard_count: lane_index=%d, lane_count=%d"
-                        .formatted(laneIndex, lanes.size()));
+                        .formatted(channelIndex, lanes.size()));
             }
             isMoving = true;
-            moveToLane(context.channel(), lanes.get(laneIndex));
+            moveToPeerChannel(context.channel(), lanes.get(channelIndex));
         }
 
-        private void moveToLane(Channel channel, PeerLane lane) {
+        private void moveToPeerChannel(Channel channel, PeerChannel lane) {
             channel.config().setAutoRead(false);
             channel.pipeline().remove(ReadTimeoutHandler.class);
             channel.deregister()

@@ -2,11 +2,11 @@ package io.twinsite.server.peer;
 
 import io.netty.handler.ssl.SslContext;
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
+import io.twinsite.shard.NodeId;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.twinsite.server.peer;
 
-import io.twinsite.node.FrameKind;
-import io.twinsite.node.NodeId;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
 
 /** Receives a lane's events on the lane's event loop. */
 public interface PeerListener {

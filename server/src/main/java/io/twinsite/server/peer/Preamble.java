@@ -13,14 +13,14 @@ final class Preamble {
 
     private Preamble() {}
 
-    static ByteBuf encode(int laneIndex) {
+    static ByteBuf encode(int channelIndex) {
         return Unpooled.buffer(SIZE_BYTES)
                 .writeInt(MAGIC)
                 .writeByte(WIRE_FORMAT_VERSION)
-                .writeByte(laneIndex);
+                .writeByte(channelIndex);
     }
 
-    static int decodeLaneIndex(ByteBuf input) {
+    static int decodeChannelIndex(ByteBuf input) {
         int magic = input.readInt();
         if (magic != MAGIC) {
             throw new MalformedDataException("the client is not a Twinsite node: magic=0x%08x".formatted(magic));

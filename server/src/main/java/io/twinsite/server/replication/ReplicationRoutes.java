@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamControls;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.protocol.config.Bandwidth;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
@@ -22,7 +23,6 @@ import io.twinsite.server.replication.StreamCommands.Action;
 import io.twinsite.server.replication.StreamCommands.StreamReport;
 import io.twinsite.server.replication.StreamCommands.StreamSummary;
 import io.twinsite.server.security.Permission;
-import io.twinsite.store.api.RecoveryState;
 import java.util.List;
 import java.util.function.Predicate;
 

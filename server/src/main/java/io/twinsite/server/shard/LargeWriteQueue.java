@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
-import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
-import io.twinsite.store.api.Update;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.twinsite.server.shard;
 
 import io.twinsite.model.Key;
-import io.twinsite.store.api.Request;
+import io.twinsite.partition.api.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +28,7 @@ final class PrefetchQueue {
     private int waitingCount;
     private int waitingBytes;
 
-    /** {@code prefetcher} behaves as {@link io.twinsite.node.Shard#prefetchDocument}. */
+    /** {@code prefetcher} behaves as {@link io.twinsite.shard.Shard#prefetchDocument}. */
     PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor) {
         this.prefetcher = prefetcher;
         this.shardExecutor = shardExecutor;

@@ -1,9 +1,9 @@
 package io.twinsite.server.shard;
 
 import io.twinsite.model.LatencyHistogram;
-import io.twinsite.node.Shard;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.shard.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

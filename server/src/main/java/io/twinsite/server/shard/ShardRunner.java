@@ -4,22 +4,22 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.node.FrameKind;
-import io.twinsite.node.NodeId;
-import io.twinsite.node.Shard;
-import io.twinsite.node.ShardTransport;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.server.peer.ClusterMembers;
+import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.server.peer.PeerConnection;
 import io.twinsite.server.peer.PeerIdentity;
-import io.twinsite.server.peer.PeerLane;
 import io.twinsite.server.peer.PeerListener;
 import io.twinsite.server.peer.Sockets;
 import io.twinsite.server.shard.ShardLatencies.Stage;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.ShardTransport;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.StorageException;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,7 +34,7 @@ import java.util.function.Function;
  */
 public final class ShardRunner implements PeerListener {
     private final SingleThreadEventLoop eventLoop;
-    private final PeerLane lane;
+    private final PeerChannel lane;
     private final Shard shard;
     private final PrefetchQueue prefetchQueue;
     private final LargeWriteQueue largeWrites;
@@ -56,7 +56,7 @@ public final class ShardRunner implements PeerListener {
         this.failureHandler = failureHandler;
         eventLoop = (SingleThreadEventLoop) Sockets.createEventLoop("shard-" + shardIndex);
         turns = new TurnScheduler(eventLoop, this::flushShard);
-        lane = new PeerLane(1 + shardIndex, eventLoop, identity, members, this);
+        lane = new PeerChannel(1 + shardIndex, eventLoop, identity, members, this);
         shard = shardFactory.apply(lane::sendFrame);
         latencies = new ShardLatencies(shard.getReplicator().getStreamLatency());
         largeWrites = new LargeWriteQueue(new LargeWriteHost(), shardCount);
@@ -68,7 +68,7 @@ public final class ShardRunner implements PeerListener {
         return eventLoop;
     }
 
-    public PeerLane getLane() {
+    public PeerChannel getPeerChannel() {
         return lane;
     }
 

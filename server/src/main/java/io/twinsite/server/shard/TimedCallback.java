@@ -1,9 +1,9 @@
 package io.twinsite.server.shard;
 
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import io.twinsite.server.shard.ShardLatencies.Stage;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
-import io.twinsite.store.api.Update;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.Alert.Cause;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.clock.ClockStatus;
 import io.twinsite.protocol.http.ClockSummary;
+import io.twinsite.shard.clock.ClockStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

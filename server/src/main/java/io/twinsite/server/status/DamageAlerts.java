@@ -1,10 +1,10 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.LostDocumentJson;
 import io.twinsite.protocol.http.NodeIntegrity;
 import io.twinsite.protocol.http.ScrubStatus;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

@@ -1,12 +1,12 @@
 package io.twinsite.server.status;
 
 import io.twinsite.model.Key;
-import io.twinsite.node.NodeId;
-import io.twinsite.node.repair.RepairStatus.LostDocument;
 import io.twinsite.protocol.http.LostDocumentJson;
 import io.twinsite.protocol.http.NodeIntegrity;
 import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.server.NodeStorage;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.repair.RepairStatus.LostDocument;
 import io.twinsite.storage.ScrubProgress;
 import java.util.Base64;
 import java.util.Collection;

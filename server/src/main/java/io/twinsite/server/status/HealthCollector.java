@@ -1,10 +1,10 @@
 package io.twinsite.server.status;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

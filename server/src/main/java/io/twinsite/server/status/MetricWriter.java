@@ -12,7 +12,7 @@ import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinsite.model.LatencyHistogram;
-import io.twinsite.node.NodeId;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;

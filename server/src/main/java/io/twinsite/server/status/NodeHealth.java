@@ -1,7 +1,7 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.Alert;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.twinsite.server.status;
 import static io.twinsite.server.status.MetricWriter.sumValues;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.twinsite.partition.api.PartitionStatus;
+import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.protocol.http.ClockSummary;
 import io.twinsite.protocol.http.NodeStatus;
-import io.twinsite.store.api.PartitionStatus;
-import io.twinsite.store.shard.StoreCounter;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToLongFunction;

@@ -1,12 +1,12 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.NodeId;
-import io.twinsite.node.clock.ClockStatus;
 import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.LinkStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.clock.ClockStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -1,12 +1,12 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.Shard;
-import io.twinsite.node.space.DiskMonitor;
-import io.twinsite.node.space.SpaceLevel;
+import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
-import io.twinsite.store.shard.StoreCounter;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.space.DiskMonitor;
+import io.twinsite.shard.space.SpaceLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,11 +2,11 @@ package io.twinsite.server.status;
 
 import static io.twinsite.server.status.MetricWriter.sumValues;
 
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.replicator.api.ReplicatorStatus.LinkStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.Outbound;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
-import io.twinsite.store.api.RecoveryState;
 import java.util.List;
 
 /** The metrics of one node's cross-site streams and links. */

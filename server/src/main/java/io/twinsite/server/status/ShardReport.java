@@ -2,13 +2,13 @@ package io.twinsite.server.status;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.node.Shard;
-import io.twinsite.node.clock.ClockStatus;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.PartitionStatus;
+import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus;
-import io.twinsite.store.Partition;
-import io.twinsite.store.api.PartitionStatus;
-import io.twinsite.store.shard.StoreCounter;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.clock.ClockStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,8 @@
 package io.twinsite.server.status;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
+import io.twinsite.partition.api.PartitionStatus;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.PartitionSummary;
 import io.twinsite.protocol.http.SiteStatus;
@@ -9,8 +10,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import io.twinsite.server.status.ShardReport.BlockedGroup;
 import io.twinsite.server.status.ShardReport.LedPartition;
-import io.twinsite.store.api.PartitionStatus;
-import io.twinsite.store.api.RecoveryState;
+import io.twinsite.shard.NodeId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

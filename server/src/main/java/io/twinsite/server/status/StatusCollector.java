@@ -1,10 +1,10 @@
 package io.twinsite.server.status;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.shard.NodeId;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package io.twinsite.server.status;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.ReplicationSummary;
+import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 

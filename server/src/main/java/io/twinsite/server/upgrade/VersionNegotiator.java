@@ -1,11 +1,11 @@
 package io.twinsite.server.upgrade;
 
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.shard.NodeId;
 import io.twinsite.storage.StorageException;
 import java.time.Duration;
 import java.util.List;

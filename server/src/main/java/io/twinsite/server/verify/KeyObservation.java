@@ -2,11 +2,11 @@ package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.verify.ReplicaAccess.KeySample;
+import io.twinsite.shard.NodeId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;

@@ -1,7 +1,6 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
@@ -12,6 +11,7 @@ import io.twinsite.server.verify.ReplicaAccess.KeySample;
 import io.twinsite.server.verify.ReplicaAccess.KeySamples;
 import io.twinsite.server.verify.ReplicaAccess.RangeDigest;
 import io.twinsite.server.verify.ReplicaAccess.RangeQuery;
+import io.twinsite.shard.NodeId;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.Document;
+import io.twinsite.partition.api.ScanPage;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.verify.ReplicaAccess.RangeDigest;
 import io.twinsite.server.verify.ReplicaAccess.RangeQuery;
 import io.twinsite.storage.ScanOrder;
-import io.twinsite.store.api.ScanPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;

@@ -1,8 +1,8 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.node.NodeId;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 
 /** Runs the {@link ReplicaScanner} of any node. */

@@ -1,7 +1,7 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
-import io.twinsite.node.NodeId;
+import io.twinsite.shard.NodeId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,6 +1,9 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.LockStatus;
+import io.twinsite.partition.api.PartitionStatus;
+import io.twinsite.partition.api.ScanPage;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.verify.ReplicaAccess.KeyQuery;
@@ -9,9 +12,6 @@ import io.twinsite.server.verify.ReplicaAccess.KeySamples;
 import io.twinsite.server.verify.ReplicaAccess.RangeDigest;
 import io.twinsite.server.verify.ReplicaAccess.RangeQuery;
 import io.twinsite.storage.ScanOrder;
-import io.twinsite.store.api.LockStatus;
-import io.twinsite.store.api.PartitionStatus;
-import io.twinsite.store.api.ScanPage;
 import java.time.Duration;
 
 /** Digests this node's replicas. Shard threads read small pages; the calling thread hashes them. */

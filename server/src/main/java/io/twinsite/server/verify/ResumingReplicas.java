@@ -1,10 +1,10 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
-import io.twinsite.node.NodeId;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

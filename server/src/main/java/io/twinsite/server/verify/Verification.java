@@ -1,7 +1,6 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
@@ -12,6 +11,7 @@ import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.status.ShardReport;
 import io.twinsite.server.status.SiteReport;
 import io.twinsite.server.status.StatusCollector;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

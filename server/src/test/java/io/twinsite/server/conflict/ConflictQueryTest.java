@@ -3,7 +3,7 @@ package io.twinsite.server.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
-import io.twinsite.store.api.ConflictFilter;
+import io.twinsite.partition.api.ConflictFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

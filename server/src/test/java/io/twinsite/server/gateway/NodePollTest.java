@@ -3,8 +3,8 @@ package io.twinsite.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;

@@ -8,12 +8,12 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.protocol.kv.PathResult;
 import io.twinsite.protocol.kv.PathSpec;
-import io.twinsite.store.api.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -12,12 +12,12 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvHeader;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
-import io.twinsite.store.api.Response;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

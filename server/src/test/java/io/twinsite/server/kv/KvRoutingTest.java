@@ -3,14 +3,14 @@ package io.twinsite.server.kv;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.MapRevision;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvMagic;
 import io.twinsite.protocol.kv.KvStatus;
-import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Response;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

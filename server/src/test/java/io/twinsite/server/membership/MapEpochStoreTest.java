@@ -3,8 +3,8 @@ package io.twinsite.server.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
-import io.twinsite.node.routing.LeaderDirectory;
-import io.twinsite.node.routing.MapEpochs;
+import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.routing.MapEpochs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

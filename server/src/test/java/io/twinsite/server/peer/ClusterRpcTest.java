@@ -8,10 +8,10 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoop;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.shard.NodeId;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -93,7 +93,7 @@ final class ClusterRpcTest {
         var address = (InetSocketAddress) new ServerBootstrap()
                 .group(createEventLoop())
                 .channel(Sockets.getServerChannelType())
-                .childHandler(new PeerAcceptor(List.of(rpc.getLane())))
+                .childHandler(new PeerAcceptor(List.of(rpc.getPeerChannel())))
                 .bind(Address.LOOPBACK_HOST, 0)
                 .syncUninterruptibly()
                 .channel()
@@ -101,7 +101,7 @@ final class ClusterRpcTest {
         memberList.add(new Member(
                 NodeName.parse(node.toString()), Address.LOOPBACK_HOST, 1, 2, address.getPort(), "rack", null, true));
         members.replaceMembers(memberList);
-        rpc.getLane().startDialing();
+        rpc.getPeerChannel().startDialing();
         return rpc;
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Site;
-import io.twinsite.node.NodeId;
+import io.twinsite.shard.NodeId;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
-import io.twinsite.store.api.Condition;
-import io.twinsite.store.api.ErrorCode;
-import io.twinsite.store.api.Request;
-import io.twinsite.store.api.Response;
-import io.twinsite.store.api.Update;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

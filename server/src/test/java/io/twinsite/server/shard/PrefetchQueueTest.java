@@ -3,7 +3,7 @@ package io.twinsite.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
-import io.twinsite.store.api.Request;
+import io.twinsite.partition.api.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,0 +1,202 @@
+package io.twinsite.partition;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.PartitionQueries;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.WriteEvidence;
+import io.twinsite.partition.proposal.CommitListener;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.repair.ReplicaRecords;
+import io.twinsite.partition.replication.InboundStream;
+import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.Snapshots;
+import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.raft.SnapshotExport;
+import io.twinsite.raft.SnapshotImport;
+import io.twinsite.raft.StateMachine;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of one partition. Only its shard's thread may use it, and all callbacks run there. */
+public final class Partition implements StateMachine {
+    private final ReplicatedLog log;
+    private final AppliedState state;
+    private final Snapshots snapshots;
+    private final PartitionQueries queries;
+    private final ReplicaRecords records;
+    private @Nullable PartitionLeader leader;
+
+    /** Opens the replica of partition {@code index} from the shard's storage. */
+    public Partition(int index, ShardContext context, ReplicatedLog log) {
+        this.log = log;
+        this.state = new AppliedState(index, context);
+        this.snapshots = new Snapshots(state);
+        this.records = new ReplicaRecords(state, log);
+        this.queries = new ReplicaQueries(
+                state, key -> leader != null && leader.getLocks().isLockQueued(key));
+    }
+
+    /** Executes a client's request. {@code callback} runs exactly once; for a refusal, during this call. */
+    public void submit(Request request, Consumer<Response> callback) {
+        if (isServing()) {
+            requireLeader().submit(request, callback);
+        } else {
+            callback.accept(Replies.NOT_LEADER);
+        }
+    }
+
+    /** Returns false if {@link #submit} would now refuse a request that releases no lock, without reading its document. */
+    public boolean isAcceptingRequests() {
+        return !state.getContext().getAdmission().isRequestLimitReached() && isServing();
+    }
+
+    /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */
+    public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
+        if (isServing()) {
+            requireLeader().getConflictPurger().purgeConflicts(filter, callback);
+        } else {
+            callback.accept(Replies.NOT_LEADER);
+        }
+    }
+
+    /** Deletes a document of which no intact copy is reachable, and answers with {@link Response.Written}. */
+    public void acceptLoss(Key key, Consumer<Response> callback) {
+        if (isServing()) {
+            requireLeader().acceptLoss(key, callback);
+        } else {
+            callback.accept(Replies.NOT_LEADER);
+        }
+    }
+
+    /** Runs {@code action} when this leader's changes so far have committed or were abandoned, which may be at once. */
+    public void runAfterCommit(Runnable action) {
+        if (leader == null) {
+            action.run();
+        } else {
+            leader.getState().addCommitListener(CommitListener.ofEitherOutcome(action));
+        }
+    }
+
+    public ReplicaRecords getRecords() {
+        return records;
+    }
+
+    public PartitionQueries getQueries() {
+        return queries;
+    }
+
+    /** Returns what this leader knows of its site's write {@code version}. */
+    public WriteEvidence findWriteEvidence(Key key, Version version) {
+        var stream = getOutboundStream();
+        return new WriteEvidence(
+                queries.findLocalVerdict(key, version),
+                queries.isVersionRetained(key, version),
+                stream.getIdentity().isTargetVerified(),
+                stream.getLastSequence());
+    }
+
+    /** Returns whether the partition started empty, and refuses requests until it has the other site's documents. */
+    public boolean isAwaitingPeer() {
+        return FirstHandshake.isAwaited(state.getHeader(), log)
+                || FirstHandshake.isAwaitingCopy(state.getHeader()::getValue);
+    }
+
+    /** Returns this leader's count of documents and tombstones that are dated in the future, or null if it is unknown. */
+    public @Nullable Long getFutureVersionCount() {
+        return requireLeader().getClock().getFutureVersionCount();
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Returns the source end of the cross-site stream, valid until this leadership ends. */
+    public OutboundStream getOutboundStream() {
+        return requireLeader().getOutboundStream();
+    }
+
+    /** Returns the target end of the cross-site stream, valid until this leadership ends. */
+    public InboundStream getInboundStream() {
+        return requireLeader().getInboundStream();
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return state.getStorage().getAppliedIndex();
+    }
+
+    @Override
+    public void apply(long index, byte[] payload) {
+        if (payload.length > 0) {
+            applyProposal(index, payload);
+        } else if (!state.getFragments().hasIncompleteEntry()) {
+            state.getStorage().markApplied(index);
+        }
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        state.getClock().addProcessUptime(log.getRecoveredIndex());
+        var leaderState = new LeaderState(state, log);
+        try {
+            leader = new PartitionLeader(leaderState, records);
+        } finally {
+            if (leader == null) {
+                leaderState.close();
+            }
+        }
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        var oldLeader = requireLeader();
+        leader = null;
+        oldLeader.close();
+    }
+
+    @Override
+    public SnapshotExport exportSnapshot() {
+        return snapshots.exportSnapshot(records.listKeysLostAtSite());
+    }
+
+    @Override
+    public SnapshotImport importSnapshot(long index) {
+        return snapshots.importSnapshot();
+    }
+
+    @Override
+    public void clearState(Runnable onDurable) {
+        snapshots.clearState(onDurable);
+    }
+
+    private void applyProposal(long index, byte[] payload) {
+        byte[] entry = state.getFragments().assembleEntry(payload);
+        if (leader != null && entry != null) {
+            leader.getState().commitEntry(index, entry);
+        } else if (leader != null) {
+            leader.getState().onFragmentCommitted();
+        } else if (entry != null) {
+            // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
+            state.getClock().addProcessUptime(log.getRecoveredIndex());
+            state.applyEntry(index, entry, null);
+        }
+    }
+
+    private boolean isServing() {
+        return leader != null && !log.isTransferringLeadership() && !log.isDamaged();
+    }
+
+    private PartitionLeader requireLeader() {
+        if (leader == null) {
+            throw new IllegalStateException("this replica is not the leader: partition=" + state.getPartition());
+        }
+        return leader;
+    }
+}

@@ -1,0 +1,250 @@
+package io.twinsite.partition;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.backlog.BodyDiscarder;
+import io.twinsite.partition.conflict.ConflictPurger;
+import io.twinsite.partition.conflict.ConflictWriter;
+import io.twinsite.partition.dictionary.BodyEncoder;
+import io.twinsite.partition.dictionary.PartitionDictionaries;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.document.LocalWriter;
+import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.document.RequestValidator;
+import io.twinsite.partition.lock.LockManager;
+import io.twinsite.partition.lock.LockServices;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.MergeCoordinator;
+import io.twinsite.partition.recovery.MergeState;
+import io.twinsite.partition.recovery.StaleReadGuard;
+import io.twinsite.partition.recovery.StreamIdentity;
+import io.twinsite.partition.repair.DamageGuard;
+import io.twinsite.partition.repair.ReplicaRecords;
+import io.twinsite.partition.replication.InboundStream;
+import io.twinsite.partition.replication.MutationResolver;
+import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.partition.replication.TombstonePurger;
+import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedDocumentException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles what a partition needs during one leadership, and dispatches its requests. */
+final class PartitionLeader {
+    private static final Duration MIN_PURGE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_PURGE_INTERVAL = Duration.ofSeconds(60);
+    private static final int PURGES_PER_RETENTION = 4;
+
+    /** Reads up to this size are not refused because of other clients' large reads. */
+    private static final int MAX_UNLIMITED_READ_BYTES = 8 << 10;
+
+    private static final Response.Failure REBUILDING = new Response.Failure(
+            ErrorCode.OVERLOADED, "the partition is being rebuilt from the other site; retry later");
+
+    private final ShardContext context;
+    private final LeaderState state;
+    private final Replies replies;
+    private final LockManager locks;
+    private final PartitionClock clock;
+    private final MergeState merge;
+    private final StaleReadGuard staleReadGuard;
+    private final DamageGuard damageGuard;
+
+    private final ConflictPurger conflictPurger;
+    private final TombstonePurger tombstonePurger;
+    private final InboundStream inboundStream;
+    private final OutboundStream outboundStream;
+
+    PartitionLeader(LeaderState state, ReplicaRecords records) {
+        this.state = state;
+        context = state.getContext();
+        replies = new Replies(state);
+        clock = new PartitionClock(state);
+        var documents = new DocumentWriter(state);
+        var conflicts = new ConflictWriter(state);
+        var dictionaries = new PartitionDictionaries(state);
+        var identity = new StreamIdentity(state);
+        merge = new MergeState(state);
+        staleReadGuard = new StaleReadGuard(state, merge, this::submit);
+        damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
+        var localWriter = new LocalWriter(
+                state, documents, clock, conflicts, new BodyEncoder(context, dictionaries), damageGuard::isLost);
+        var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
+        locks = new LockManager(new LockServices(
+                state, replies, clock, documents, localWriter, damageGuard, resolver::resolveMutation));
+
+        conflictPurger = new ConflictPurger(state, replies);
+        tombstonePurger = new TombstonePurger(state, documents, locks, merge);
+        var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
+        var firstHandshake = new FirstHandshake(state);
+        inboundStream = new InboundStream(
+                state,
+                documents,
+                damageGuard,
+                resolver,
+                locks,
+                mergeCoordinator,
+                staleReadGuard,
+                dictionaries,
+                firstHandshake);
+        outboundStream =
+                new OutboundStream(state, identity, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
+        context.getBacklogBudget()
+                .addLeader(state.getCommitted().getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
+        schedulePurges();
+    }
+
+    LeaderState getState() {
+        return state;
+    }
+
+    PartitionClock getClock() {
+        return clock;
+    }
+
+    LockManager getLocks() {
+        return locks;
+    }
+
+    ConflictPurger getConflictPurger() {
+        return conflictPurger;
+    }
+
+    InboundStream getInboundStream() {
+        return inboundStream;
+    }
+
+    OutboundStream getOutboundStream() {
+        return outboundStream;
+    }
+
+    void submit(Request request, Consumer<Response> callback) {
+        var refusal = findRefusal(request);
+        if (refusal != null) {
+            callback.accept(refusal);
+            return;
+        }
+        if (staleReadGuard.interceptRequest(request, callback)) {
+            return;
+        }
+        state.limitEntrySize();
+        try {
+            executeRequest(request, callback);
+        } catch (DamagedDocumentException _) {
+            damageGuard.holdRequest(request, callback);
+        } catch (CorruptionException damage) {
+            state.reportDamage(damage);
+            callback.accept(Replies.NOT_LEADER);
+        }
+    }
+
+    void acceptLoss(Key key, Consumer<Response> callback) {
+        damageGuard.acceptLoss(key, callback);
+    }
+
+    void close() {
+        context.getBacklogBudget().removeLeader(state.getCommitted().getPartition());
+        state.close();
+        locks.close();
+        staleReadGuard.close();
+        damageGuard.close();
+        conflictPurger.close();
+    }
+
+    // Invariant: a request reads its document before it has any effect, so one that meets damage can be repeated.
+    private void executeRequest(Request request, Consumer<Response> callback) {
+        switch (request) {
+            case Request.Write write -> locks.submitWrite(write, callback);
+            case Request.Get get -> replies.confirmLeadership(isConfirmed -> answerRead(get, isConfirmed, callback));
+            case Request.Lock lock -> {
+                var _ = state.getContent(lock.key());
+                locks.lockDocument(lock, callback);
+            }
+            case Request.Unlock unlock -> replies.sendResult(callback, locks.unlockDocument(unlock));
+        }
+    }
+
+    private void answerRead(Request.Get get, boolean isConfirmed, Consumer<Response> callback) {
+        Response response;
+        try {
+            response = isConfirmed ? readDocument(get) : Replies.NOT_LEADER;
+        } catch (DamagedDocumentException _) {
+            damageGuard.holdRequest(get, callback);
+            return;
+        } catch (CorruptionException damage) {
+            state.reportDamage(damage);
+            response = Replies.NOT_LEADER;
+        }
+        callback.accept(response);
+    }
+
+    private Response.@Nullable Failure findRefusal(Request request) {
+        var failure = RequestValidator.validateRequest(request);
+        if (failure != null) {
+            return failure;
+        }
+        if (merge.isRebuilding()) {
+            return REBUILDING;
+        }
+        if (FirstHandshake.isAwaited(state)) {
+            return FirstHandshake.REFUSAL;
+        }
+        var admission = context.getAdmission();
+        // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
+        if (admission.isRequestLimitReached() && !locks.isReleaseByHolder(request)) {
+            return admission.refuseExcessRequest();
+        }
+        boolean addsData = request instanceof Request.Write || request instanceof Request.Lock;
+        return addsData ? admission.checkWrite() : admission.checkRead();
+    }
+
+    // After a read-index the committed state holds every acknowledged write, so a read need not wait for later ones.
+    private Response readDocument(Request.Get get) {
+        var documents = state.getCommitted().getStorage().getDocuments();
+        var refusal = context.getAdmission().checkDocumentLoad();
+        if (refusal != null && documents.estimateSizeBytes(get.key()) > MAX_UNLIMITED_READ_BYTES) {
+            return refusal;
+        }
+        context.countEvent(StoreCounter.READS);
+        var document =
+                get.includeBody() ? documents.getDocument(get.key()) : documents.getDocumentWithoutBody(get.key());
+        if (document == null) {
+            return locks.createReadResponse(get.key(), null);
+        }
+        var stored = document.content();
+        context.getAdmission().addReadBytes(stored.getSizeBytes());
+        var content = state.getBodyDecoder().decodeContent(stored);
+        return locks.createReadResponse(get.key(), new Document(get.key(), document.metadata(), content));
+    }
+
+    // The random delay keeps the partitions of a node from all purging in the same turn.
+    private void schedulePurges() {
+        long intervalNanos = getPurgeIntervalNanos(context.getSettings());
+        state.startTimer(context.getRandom().nextLong(intervalNanos / 2, intervalNanos), () -> {
+            tombstonePurger.purgeExpiredTombstones();
+            conflictPurger.purgeExpiredConflicts();
+            schedulePurges();
+        });
+    }
+
+    private static long getPurgeIntervalNanos(StoreSettings settings) {
+        var retention = settings.tombstoneRetention();
+        if (settings.conflictRetention() != null && settings.conflictRetention().compareTo(retention) < 0) {
+            retention = settings.conflictRetention();
+        }
+        return Math.clamp(
+                TimeUnit.NANOSECONDS.convert(retention) / PURGES_PER_RETENTION,
+                MIN_PURGE_INTERVAL.toNanos(),
+                MAX_PURGE_INTERVAL.toNanos());
+    }
+}

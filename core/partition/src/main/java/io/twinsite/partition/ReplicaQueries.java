@@ -1,0 +1,182 @@
+package io.twinsite.partition;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.ConflictPage;
+import io.twinsite.partition.api.LockStatus;
+import io.twinsite.partition.api.PartitionQueries;
+import io.twinsite.partition.api.PartitionStatus;
+import io.twinsite.partition.api.PurgedRange;
+import io.twinsite.partition.api.RecoveryState;
+import io.twinsite.partition.api.ScanPage;
+import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.conflict.ConflictReader;
+import io.twinsite.partition.lock.LockRecord;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.PartitionHeader;
+import io.twinsite.storage.ScanOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries from one replica's committed state. */
+final class ReplicaQueries implements PartitionQueries {
+    private static final int MAX_PAGE_ITEMS = 10_000;
+    private static final int MAX_SCAN_BYTES = 256 << 10;
+    private static final int MAX_DECODED_BYTES = 4 << 20;
+
+    private final AppliedState state;
+    private final PartitionHeader header;
+    private final ConflictReader conflicts;
+    private final VerdictReader verdicts;
+    private final Predicate<Key> isLockQueued;
+
+    ReplicaQueries(AppliedState state, Predicate<Key> isLockQueued) {
+        this.state = state;
+        this.header = state.getHeader();
+        this.conflicts = new ConflictReader(state);
+        this.verdicts = new VerdictReader(state);
+        this.isLockQueued = isLockQueued;
+    }
+
+    @Override
+    public ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit) {
+        return readConflictPage(filter, cursor, limit, this::decodeConflict);
+    }
+
+    @Override
+    public ConflictPage listConflictsWithoutBodies(ConflictFilter filter, byte @Nullable [] cursor, int limit) {
+        return readConflictPage(
+                filter, cursor, limit, conflict -> conflict.withLoserContent(conflict.bodyState(), Content.EMPTY));
+    }
+
+    @Override
+    public @Nullable ConflictRecord findConflict(Key key, Version loserVersion) {
+        var conflict = conflicts.findConflict(key, loserVersion);
+        return conflict == null ? null : decodeConflict(conflict);
+    }
+
+    @Override
+    public List<PurgedRange> listPurgedRanges() {
+        return conflicts.listPurgedRanges();
+    }
+
+    @Override
+    public Verdict findVerdict(Key key, Version version, long sourceSequence) {
+        return verdicts.findVerdict(key, version, sourceSequence);
+    }
+
+    @Override
+    public Verdict findLocalVerdict(Key key, Version version) {
+        return verdicts.findLocalVerdict(key, version);
+    }
+
+    @Override
+    public boolean isVersionRetained(Key key, Version version) {
+        return verdicts.isVersionRetained(key, version);
+    }
+
+    @Override
+    public ChangeCursor getEndCursor() {
+        return ChangeCursor.ofSequence(header.getValue(HeaderField.CHANGE_SEQUENCE))
+                .withStreamId(header.getValue(HeaderField.OUTBOUND_STREAM_ID));
+    }
+
+    @Override
+    public LongSupplier getChangeSequenceView() {
+        return state.getChangeFeed().getSequenceView();
+    }
+
+    @Override
+    public ChangePage readChanges(ChangeCursor cursor, int limit) {
+        return state.getChangeFeed()
+                .readChanges(cursor, clampLimit(limit), header.getValue(HeaderField.OUTBOUND_STREAM_ID));
+    }
+
+    @Override
+    public LockStatus getLockStatus(Key key) {
+        return LockRecord.readCommitted(state, key).toStatus(state.getClock().getNanos(), isLockQueued.test(key));
+    }
+
+    @Override
+    public ScanPage scanDocuments(long position, int limit) {
+        if (state.getStorage().getAppliedIndex() == 0) {
+            // An unfinished snapshot import may hold documents without their dictionaries.
+            return new ScanPage(List.of(), ScanOrder.END);
+        }
+        var page = state.getStorage().getDocuments().scanDocuments(position, clampLimit(limit), MAX_SCAN_BYTES);
+        var documents = new ArrayList<Document>();
+        long decodedBytes = 0;
+        for (var document : page.documents()) {
+            // Keys with equal positions must share a page.
+            if (decodedBytes >= MAX_DECODED_BYTES
+                    && ScanOrder.getPosition(document.key())
+                            != ScanOrder.getPosition(documents.getLast().key())) {
+                return new ScanPage(documents, ScanOrder.getPosition(document.key()));
+            }
+            var content = state.getBodyDecoder().decodeContent(document.content());
+            documents.add(new Document(document.key(), document.metadata(), content));
+            decodedBytes += content.getSizeBytes();
+        }
+        return new ScanPage(documents, page.nextPosition());
+    }
+
+    @Override
+    public long getConflictLogLossMillis() {
+        return conflicts.getLossMillis();
+    }
+
+    @Override
+    public PartitionStatus getStatus() {
+        return new PartitionStatus(
+                header.getValue(HeaderField.DOCUMENT_COUNT),
+                header.getValue(HeaderField.TOMBSTONE_COUNT),
+                header.getValue(HeaderField.CONFLICT_COUNT),
+                header.getValue(HeaderField.CONFLICTS_LOST),
+                header.getValue(HeaderField.CONFLICTS_WON),
+                header.getValue(HeaderField.LOCK_COUNT),
+                header.getValue(HeaderField.DEFERRED_COUNT),
+                header.getValue(HeaderField.LAST_SEQUENCE),
+                header.getValue(HeaderField.TRIMMED_SEQUENCE),
+                header.getValue(HeaderField.CHECKPOINT),
+                header.getValue(HeaderField.CHANGE_SEQUENCE),
+                header.getValue(HeaderField.MISSING_BODY_COUNT),
+                RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE)));
+    }
+
+    private ConflictPage readConflictPage(
+            ConflictFilter filter, byte @Nullable [] cursor, int limit, UnaryOperator<ConflictRecord> mapper) {
+
+        var page = conflicts.listConflicts(filter, cursor, clampLimit(limit));
+        var items = new ArrayList<ConflictPage.Item>();
+        long decodedBytes = 0;
+        for (var item : page.items()) {
+            var conflict = mapper.apply(item.conflict());
+            items.add(new ConflictPage.Item(item.position(), conflict));
+            decodedBytes += conflict.loserContent().getSizeBytes();
+            if (decodedBytes >= MAX_DECODED_BYTES) {
+                return new ConflictPage(items, item.position());
+            }
+        }
+        return new ConflictPage(items, page.nextCursor());
+    }
+
+    private ConflictRecord decodeConflict(ConflictRecord conflict) {
+        return conflict.withLoserContent(
+                conflict.bodyState(), state.getBodyDecoder().decodeContent(conflict.loserContent()));
+    }
+
+    private static int clampLimit(int limit) {
+        return Math.clamp(limit, 1, MAX_PAGE_ITEMS);
+    }
+}

@@ -1,0 +1,17 @@
+package io.twinsite.partition.api;
+
+import java.util.List;
+
+/**
+ * One page of a partition's change feed.
+ *
+ * @param hasMore whether reading from {@code nextCursor} would make progress now; an empty page may have more
+ * @param omitsDeletes whether the reader can no longer get every delete after its cursor, because a tombstone is purged
+ * @param historyReplaced whether the cursor precedes a recovery, after which its sequence may denote another change
+ */
+public record ChangePage(
+        List<Change> changes, ChangeCursor nextCursor, boolean hasMore, boolean omitsDeletes, boolean historyReplaced) {
+    public ChangePage(List<Change> changes, ChangeCursor nextCursor, boolean hasMore) {
+        this(changes, nextCursor, hasMore, false, false);
+    }
+}

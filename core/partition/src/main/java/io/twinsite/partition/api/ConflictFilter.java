@@ -1,0 +1,33 @@
+package io.twinsite.partition.api;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the conflict records detected in {@code [sinceMillis, untilMillis)} that match every non-null component. */
+public record ConflictFilter(
+        @Nullable Key key,
+        @Nullable Key keyPrefix,
+        @Nullable Site origin,
+        long sinceMillis,
+        long untilMillis) {
+    public static final ConflictFilter ALL = new ConflictFilter(null, null, null, 0, Long.MAX_VALUE);
+
+    public static ConflictFilter ofKey(Key key) {
+        return new ConflictFilter(key, null, null, 0, Long.MAX_VALUE);
+    }
+
+    public boolean matchesConflict(Key documentKey, Version loserVersion, long detectedMillis) {
+        return (key == null || key.equals(documentKey))
+                && (keyPrefix == null || hasPrefix(documentKey.getBytes(), keyPrefix.getBytes()))
+                && (origin == null || origin == loserVersion.site())
+                && detectedMillis >= sinceMillis
+                && detectedMillis < untilMillis;
+    }
+
+    private static boolean hasPrefix(byte[] bytes, byte[] prefix) {
+        return bytes.length >= prefix.length && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+    }
+}

@@ -1,0 +1,38 @@
+package io.twinsite.partition.api;
+
+/** Why a request failed. Except after {@link #AMBIGUOUS}, the document is unchanged. */
+public enum ErrorCode {
+    NOT_FOUND,
+    /** The condition required an absent document. */
+    EXISTS,
+    /** The CAS is stale, or the lock token is wrong or expired. */
+    CAS_MISMATCH,
+    /** A lock request found a lock held or queued, or an unlock carried the wrong token. */
+    LOCKED,
+    /** An unlock found no lock. */
+    NOT_LOCKED,
+    /** A deferred write lost to the lock holder's write, and is in the conflict log. */
+    LOST_TO_HOLDER,
+    /** This replica is not the leader; the request may be retried at the leader. */
+    NOT_LEADER,
+    /** Leadership was lost after the request was accepted; it may still take effect. */
+    AMBIGUOUS,
+    /** A memory budget or queue limit is exhausted; the request may be retried. */
+    OVERLOADED,
+    DISK_FULL,
+    /** An import-only edit would have been an ordinary write. */
+    FORBIDDEN,
+    TOO_LARGE,
+    INVALID,
+    PATH_NOT_FOUND,
+    PATH_EXISTS,
+    /** A component of an attribute path is not a JSON object. */
+    PATH_MISMATCH,
+    PATH_INVALID,
+    /** An attribute value is not JSON, or is an unknown macro. */
+    VALUE_INVALID,
+    /** The attribute is {@code _vv}, or its name starts with a dollar sign. */
+    READ_ONLY_ATTRIBUTE,
+    /** The stored document is damaged, and no identical copy is reachable. */
+    DATA_LOST
+}

@@ -1,0 +1,68 @@
+package io.twinsite.partition.api;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Synchronous, bounded reads of one replica's committed state, called on its shard thread. They work on any replica;
+ * a follower may lag.
+ */
+public interface PartitionQueries {
+    /**
+     * Returns matching conflict records: in key order if the filter has a key or key prefix, otherwise by time.
+     *
+     * @param cursor null for the first page; otherwise a position from any partition's page for the same filter
+     */
+    ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit);
+
+    /** Like {@link #listConflicts}, but every record's content is empty. */
+    ConflictPage listConflictsWithoutBodies(ConflictFilter filter, byte @Nullable [] cursor, int limit);
+
+    @Nullable
+    ConflictRecord findConflict(Key key, Version loserVersion);
+
+    /** Returns the time ranges from which conflict records were purged, oldest first. */
+    List<PurgedRange> listPurgedRanges();
+
+    /**
+     * Returns the verdict on a write that the other site acknowledged.
+     *
+     * @param sourceSequence the source's {@link PartitionStatus#lastSequence} at any time after the acknowledgement
+     */
+    Verdict findVerdict(Key key, Version version, long sourceSequence);
+
+    /** Returns what this site knows of its own write; {@link Verdict#PENDING} leaves the verdict to the other site. */
+    Verdict findLocalVerdict(Key key, Version version);
+
+    /** Returns whether the document or a retained change proves that this site stored {@code version}. */
+    boolean isVersionRetained(Key key, Version version);
+
+    /** Returns the cursor after the latest change, from which there is nothing to read. */
+    ChangeCursor getEndCursor();
+
+    /**
+     * Returns a view of the latest change's sequence that any thread may read. It stops advancing if the replica is
+     * removed or reopened.
+     */
+    LongSupplier getChangeSequenceView();
+
+    /** Returns the changes after {@code cursor}, or the current documents that changed if those are not retained. */
+    ChangePage readChanges(ChangeCursor cursor, int limit);
+
+    LockStatus getLockStatus(Key key);
+
+    /** Returns documents and tombstones from {@code position} in {@link io.twinsite.storage.ScanOrder}. */
+    ScanPage scanDocuments(long position, int limit);
+
+    PartitionStatus getStatus();
+
+    /**
+     * Returns the wall time up to which conflict records may be lost because the partition went backward: 0 if it never
+     * did, and {@link Long#MAX_VALUE} while it has yet to learn that from the other site.
+     */
+    long getConflictLogLossMillis();
+}

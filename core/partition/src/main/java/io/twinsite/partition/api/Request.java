@@ -1,0 +1,28 @@
+package io.twinsite.partition.api;
+
+import io.twinsite.model.Key;
+
+/** A client's operation on one document. Any request may be answered with a {@link Response.Failure}. */
+public sealed interface Request {
+    Key key();
+
+    /** A linearizable read. Answered with {@link Response.Found}, for a tombstone too. */
+    record Get(Key key, boolean includeBody) implements Request {}
+
+    /**
+     * A write or an import. Answered with {@link Response.Written} when it lands, which a lock delays.
+     *
+     * @param replyWhenQueued whether a deferred write is answered with {@link Response.Queued} instead
+     */
+    record Write(Key key, Update update, Condition condition, boolean replyWhenQueued) implements Request {
+        public Write(Key key, Update update, Condition condition) {
+            this(key, update, condition, false);
+        }
+    }
+
+    /** Locks a live document. Answered with {@link Response.LockGranted}. */
+    record Lock(Key key, long durationMillis) implements Request {}
+
+    /** Releases a lock. Answered with {@link Response.Unlocked}. */
+    record Unlock(Key key, long token) implements Request {}
+}

@@ -1,0 +1,48 @@
+package io.twinsite.partition.api;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+
+/** The single answer to a request, delivered on the partition's shard thread. */
+public sealed interface Response {
+    /**
+     * A document or tombstone. Its body is empty unless the request included it; flags and attributes are present.
+     *
+     * @param queuedWriteCount the writes that are queued for the document, in the state from which it was read
+     */
+    record Found(Document document, boolean locked, long queuedWriteCount) implements Response {
+        /** Returns the CAS to report to a client: the sentinel while the document is locked. */
+        public long getVisibleCas() {
+            return locked ? Condition.LOCK_SENTINEL : document.metadata().cas();
+        }
+    }
+
+    /** A committed write or import, with the document's vector after it. */
+    record Written(Version version, long cas, VersionVector vector) implements Response {}
+
+    /** A write that is durably queued behind a lock. */
+    record Queued() implements Response {}
+
+    /** A committed lock, with the document that it protects. */
+    record LockGranted(long token, Document document) implements Response {}
+
+    /** A committed release. */
+    record Unlocked() implements Response {}
+
+    /** A committed purge of conflict records. */
+    record Purged(long recordCount) implements Response {}
+
+    /**
+     * A request that did not succeed.
+     *
+     * @param editIndex the index of the {@link AttributeEdit} that failed, or {@link #NO_EDIT}
+     */
+    record Failure(ErrorCode code, String message, int editIndex) implements Response {
+        public static final int NO_EDIT = -1;
+
+        public Failure(ErrorCode code, String message) {
+            this(code, message, NO_EDIT);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.twinsite.partition.compression;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.RecordTable;
+
+/** Restores the client's bytes from one replica's stored content. */
+public final class BodyDecoder {
+    private final DictionaryRegistry registry;
+    private final BodyCompressor compressor;
+    private final RecordTable storedDictionaries;
+
+    public BodyDecoder(DictionaryRegistry registry, BodyCompressor compressor, RecordTable storedDictionaries) {
+        this.registry = registry;
+        this.compressor = compressor;
+        this.storedDictionaries = storedDictionaries;
+    }
+
+    public Content decodeContent(Content content) {
+        if (content.encoding() == Content.RAW) {
+            return content;
+        }
+        if (content.encoding() != BodyCompressor.ENCODING) {
+            throw new MalformedDataException("unknown body encoding: encoding=" + content.encoding());
+        }
+        var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content.body()));
+        byte[] body = compressor.decompressBody(content.body(), dictionary);
+        return new Content(content.flags(), Content.RAW, body, content.userAttributes());
+    }
+
+    /** Compares what clients would read. The two sites may store one version in different encodings. */
+    public boolean isSameContent(Content first, Content second) {
+        return first.equals(second) || decodeContent(first).equals(decodeContent(second));
+    }
+
+    public BodyDictionary loadDictionary(long id) {
+        var dictionary = registry.findDictionary(id);
+        if (dictionary != null) {
+            return dictionary;
+        }
+        byte[] bytes = storedDictionaries.getRecord(BodyDictionary.encodeRecordKey(id));
+        if (bytes == null) {
+            throw new CorruptionException("a compression dictionary is missing: id=" + Long.toHexString(id));
+        }
+        return registry.registerDictionary(bytes);
+    }
+}

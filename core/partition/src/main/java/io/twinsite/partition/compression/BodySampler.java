@@ -1,0 +1,42 @@
+package io.twinsite.partition.compression;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Collects one set of sample bodies per review interval, from any thread. Between sets it costs one volatile read. */
+final class BodySampler {
+    /** Long bodies are truncated, so that a set has at least this many samples. */
+    private static final int MIN_SAMPLE_COUNT = 64;
+
+    private final CompressionSettings settings;
+    private final Consumer<List<byte[]>> sampleConsumer;
+    private final List<byte[]> samples = new ArrayList<>();
+    private int sampleBytes;
+    private volatile long nextSetNanos;
+
+    BodySampler(CompressionSettings settings, Consumer<List<byte[]>> sampleConsumer) {
+        this.settings = settings;
+        this.sampleConsumer = sampleConsumer;
+    }
+
+    void offerBody(byte[] body, long monotonicNanos) {
+        if (monotonicNanos >= nextSetNanos) {
+            addSample(
+                    Arrays.copyOf(body, Math.min(body.length, settings.sampleBytes() / MIN_SAMPLE_COUNT)),
+                    monotonicNanos);
+        }
+    }
+
+    private synchronized void addSample(byte[] sample, long monotonicNanos) {
+        samples.add(sample);
+        sampleBytes += sample.length;
+        if (sampleBytes >= settings.sampleBytes()) {
+            nextSetNanos = monotonicNanos + settings.reviewInterval().toNanos();
+            sampleConsumer.accept(List.copyOf(samples));
+            samples.clear();
+            sampleBytes = 0;
+        }
+    }
+}

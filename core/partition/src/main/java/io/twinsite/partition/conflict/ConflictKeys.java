@@ -1,0 +1,85 @@
+package io.twinsite.partition.conflict;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the order-preserving keys of the conflict tables, which are also the positions and cursors of queries. */
+final class ConflictKeys {
+    private static final int ZERO_ESCAPE = 0xFF;
+
+    private ConflictKeys() {}
+
+    /** Returns a conflict's ID, which sorts by document key and then by the loser's version. */
+    static byte[] encodeId(Key key, Version loserVersion) {
+        var writer = writeKey(key, true);
+        loserVersion.writeTo(writer);
+        return writer.toByteArray();
+    }
+
+    /** Returns the common prefix of the IDs of {@code key} or, unless {@code isWholeKey}, of all keys that start with it. */
+    static byte[] encodeIdPrefix(Key key, boolean isWholeKey) {
+        return writeKey(key, isWholeKey).toByteArray();
+    }
+
+    static byte[] encodeTimeKey(long detectedMillis, byte[] id) {
+        // Flipping the sign bit makes unsigned byte order agree with signed order.
+        return ByteBuffer.allocate(Long.BYTES + id.length)
+                .putLong(detectedMillis ^ Long.MIN_VALUE)
+                .put(id)
+                .array();
+    }
+
+    static byte[] encodeTimePrefix(long detectedMillis) {
+        return encodeTimeKey(detectedMillis, new byte[0]);
+    }
+
+    static IndexRow decodeTimeKey(byte[] timeKey) {
+        var reader = new ByteReader(timeKey);
+        return new IndexRow(reader.readLong() ^ Long.MIN_VALUE, readKey(reader), Version.readFrom(reader));
+    }
+
+    static byte[] extractId(byte[] timeKey) {
+        return Arrays.copyOfRange(timeKey, Long.BYTES, timeKey.length);
+    }
+
+    /** Returns the lowest key above all keys that start with {@code prefix}, or null if there is none. */
+    static byte @Nullable [] getPrefixEnd(byte[] prefix) {
+        for (int length = prefix.length; length > 0; length--) {
+            if (prefix[length - 1] != (byte) 0xFF) {
+                byte[] end = Arrays.copyOf(prefix, length);
+                end[length - 1]++;
+                return end;
+            }
+        }
+        return null;
+    }
+
+    private static Key readKey(ByteReader reader) {
+        var keyBytes = new ByteWriter();
+        for (int keyByte = reader.readByte(); keyByte != 0 || reader.readByte() != 0; keyByte = reader.readByte()) {
+            keyBytes.writeByte(keyByte);
+        }
+        return new Key(keyBytes.toByteArray());
+    }
+
+    // A zero byte is written as 00 FF and the terminator as 00 00, so a key sorts before its extensions.
+    private static ByteWriter writeKey(Key key, boolean isTerminated) {
+        var writer = new ByteWriter();
+        for (byte keyByte : key.getBytes()) {
+            writer.writeByte(keyByte);
+            if (keyByte == 0) {
+                writer.writeByte(ZERO_ESCAPE);
+            }
+        }
+        if (isTerminated) {
+            writer.writeByte(0);
+            writer.writeByte(0);
+        }
+        return writer;
+    }
+}

@@ -1,0 +1,86 @@
+package io.twinsite.partition.conflict;
+
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.PurgedRange;
+import io.twinsite.partition.proposal.BatchTask;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+
+/**
+ * Removes the records that match a filter, in batches. Each batch declares its time range in the same Raft entry. Reads
+ * only the time index, because the records are in a different order on disk.
+ */
+final class ConflictPurge implements BatchTask.Job {
+    private static final int RECORDS_PER_BATCH = 128;
+
+    private final LeaderState state;
+
+    private final ConflictFilter filter;
+    private final Consumer<ConflictPurge> onFinished;
+    private byte[] nextTimeKey;
+    private long purgedCount;
+
+    ConflictPurge(LeaderState state, ConflictFilter filter, Consumer<ConflictPurge> onFinished) {
+        this.state = state;
+        this.nextTimeKey = ConflictKeys.encodeTimePrefix(filter.sinceMillis());
+        this.filter = filter;
+        this.onFinished = onFinished;
+    }
+
+    long getPurgedCount() {
+        return purgedCount;
+    }
+
+    @Override
+    public boolean runBatch(BackgroundQueue queue) {
+        var rows = state.getCommitted()
+                .getTable(Table.CONFLICTS_BY_TIME)
+                .scanRecords(
+                        nextTimeKey,
+                        ConflictKeys.encodeTimePrefix(filter.untilMillis()),
+                        RECORDS_PER_BATCH,
+                        Integer.MAX_VALUE);
+        queue.consumeScanBudget();
+        var ranges = new ArrayList<PurgedRange>();
+        for (var row : rows) {
+            var conflict = ConflictKeys.decodeTimeKey(row.key());
+            queue.consumeBudget(row.key().length);
+            if (conflict.matchesFilter(filter) && deleteConflict(conflict)) {
+                ranges.add(new PurgedRange(conflict.detectedMillis(), conflict.detectedMillis() + 1, 1));
+            }
+        }
+        ranges.stream().reduce(PurgedRanges::mergeRanges).ifPresent(this::declareRange);
+        if (rows.size() < RECORDS_PER_BATCH) {
+            onFinished.accept(this);
+            return false;
+        }
+        nextTimeKey = rows.getLast().getSuccessorKey();
+        return true;
+    }
+
+    /** Returns false if an uncommitted batch of another purge has already deleted the record. */
+    private boolean deleteConflict(IndexRow conflict) {
+        byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
+        if (state.isRecordPending(Table.CONFLICTS, id) && state.getRecord(Table.CONFLICTS, id) == null) {
+            return false;
+        }
+        state.deleteRecord(Table.CONFLICTS, id);
+        state.deleteRecord(Table.CONFLICTS_BY_TIME, ConflictKeys.encodeTimeKey(conflict.detectedMillis(), id));
+        boolean isLocalWrite =
+                conflict.loserVersion().site() == state.getContext().getSite();
+        state.addValue(HeaderField.LOCAL_CONFLICT_COUNT, isLocalWrite ? -1 : 0);
+        VerdictFloors.raiseFloor(state, conflict.key(), conflict.loserVersion());
+        return true;
+    }
+
+    private void declareRange(PurgedRange range) {
+        byte[] encodedRanges = state.getRecord(Table.PURGED_RANGES, PurgedRanges.RECORD_KEY);
+        state.putRecord(Table.PURGED_RANGES, PurgedRanges.RECORD_KEY, PurgedRanges.addRange(encodedRanges, range));
+        state.addValue(HeaderField.CONFLICT_COUNT, -range.recordCount());
+        purgedCount += range.recordCount();
+    }
+}

@@ -1,0 +1,128 @@
+package io.twinsite.partition.conflict;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.HybridClock;
+import io.twinsite.model.Key;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.ConflictPage;
+import io.twinsite.partition.api.PartitionQueries;
+import io.twinsite.partition.api.PurgedRange;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+import io.twinsite.storage.TableRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Queries one replica's committed conflict log. */
+public final class ConflictReader {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final int MAX_SKIPPED_RECORDS = 256;
+
+    private final AppliedState state;
+
+    private record ScanRange(Table table, byte[] fromKey, byte @Nullable [] toKey) {}
+
+    public ConflictReader(AppliedState state) {
+        this.state = state;
+    }
+
+    public @Nullable ConflictRecord findConflict(Key key, Version loserVersion) {
+        return findById(ConflictKeys.encodeId(key, loserVersion));
+    }
+
+    public List<PurgedRange> listPurgedRanges() {
+        return PurgedRanges.decodeRanges(state.getTable(Table.PURGED_RANGES).getRecord(PurgedRanges.RECORD_KEY));
+    }
+
+    /** See {@link PartitionQueries#getConflictLogLossMillis}. */
+    public long getLossMillis() {
+        var header = state.getHeader();
+        if (header.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
+            return Long.MAX_VALUE;
+        }
+        long lossMillis = header.getValue(HeaderField.HISTORY_LOSS_MILLIS);
+        // A rebuild, or any recovery before cluster version 2, leaves only a new stream ID and raised verdict floors.
+        return lossMillis == 0 && header.getValue(HeaderField.OUTBOUND_STREAM_ID) != StreamOffer.INITIAL_STREAM_ID
+                ? HybridClock.toEpochMillis(header.getValue(HeaderField.INBOUND_VERDICT_FLOOR))
+                : lossMillis;
+    }
+
+    /** Returns up to {@code limit} records after {@code cursor}, with their content as it is stored. */
+    public ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit) {
+        if (!hasRecordsOfOrigin(filter)) {
+            return new ConflictPage(List.of(), null);
+        }
+        var range = selectRange(filter);
+        var items = new ArrayList<ConflictPage.Item>();
+        byte[] fromKey = cursor == null || Arrays.compareUnsigned(cursor, range.fromKey()) < 0
+                ? range.fromKey()
+                : Arrays.copyOf(cursor, cursor.length + 1);
+        int skippedCount = 0;
+        long examinedBytes = 0;
+        while (true) {
+            var rows = state.getTable(range.table())
+                    .scanRecords(fromKey, range.toKey(), limit - items.size() + skippedCount, MAX_PAGE_BYTES);
+            if (rows.isEmpty()) {
+                return new ConflictPage(items, null);
+            }
+            for (var row : rows) {
+                var conflict = readConflict(range.table(), row, filter);
+                if (conflict != null
+                        && filter.matchesConflict(conflict.key(), conflict.loserVersion(), conflict.detectedMillis())) {
+                    items.add(new ConflictPage.Item(row.key(), conflict));
+                } else {
+                    skippedCount++;
+                }
+                examinedBytes += conflict == null ? 0 : conflict.loserContent().getSizeBytes();
+                if (items.size() == limit || skippedCount == MAX_SKIPPED_RECORDS || examinedBytes >= MAX_PAGE_BYTES) {
+                    return new ConflictPage(items, row.key());
+                }
+            }
+            fromKey = rows.getLast().getSuccessorKey();
+        }
+    }
+
+    /** Returns false if the header's counts show that no record has the origin that {@code filter} requires. */
+    private boolean hasRecordsOfOrigin(ConflictFilter filter) {
+        long recordCount = state.getHeader().getValue(HeaderField.CONFLICT_COUNT);
+        long localCount = state.getHeader().getValue(HeaderField.LOCAL_CONFLICT_COUNT);
+        if (filter.origin() == null) {
+            return recordCount > 0;
+        }
+        return filter.origin() == state.getContext().getSite() ? localCount > 0 : recordCount > localCount;
+    }
+
+    // A matching index row lacks its record only while a snapshot import is in progress.
+    private @Nullable ConflictRecord readConflict(Table table, TableRecord row, ConflictFilter filter) {
+        if (table == Table.CONFLICTS) {
+            return ConflictRecord.readFrom(new ByteReader(row.value()));
+        }
+        return ConflictKeys.decodeTimeKey(row.key()).matchesFilter(filter)
+                ? findById(ConflictKeys.extractId(row.key()))
+                : null;
+    }
+
+    private @Nullable ConflictRecord findById(byte[] id) {
+        byte[] value = state.getTable(Table.CONFLICTS).getRecord(id);
+        return value == null ? null : ConflictRecord.readFrom(new ByteReader(value));
+    }
+
+    private static ScanRange selectRange(ConflictFilter filter) {
+        var key = filter.key() != null ? filter.key() : filter.keyPrefix();
+        if (key == null) {
+            return new ScanRange(
+                    Table.CONFLICTS_BY_TIME,
+                    ConflictKeys.encodeTimePrefix(filter.sinceMillis()),
+                    ConflictKeys.encodeTimePrefix(filter.untilMillis()));
+        }
+        byte[] prefix = ConflictKeys.encodeIdPrefix(key, filter.key() != null);
+        return new ScanRange(Table.CONFLICTS, prefix, ConflictKeys.getPrefixEnd(prefix));
+    }
+}

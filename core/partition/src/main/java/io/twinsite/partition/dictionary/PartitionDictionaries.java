@@ -1,0 +1,169 @@
+package io.twinsite.partition.dictionary;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.compression.BodyCompressor;
+import io.twinsite.partition.compression.BodyDictionary;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A leader's record of the dictionaries that its partition stores, and of those that the other site holds.
+ *
+ * <p>Invariant: no site stores a body before its dictionary, even after it was restored or wiped. A body crosses the link
+ * compressed only if the target listed the dictionary in the handshake, or receives it earlier in the session.
+ */
+public final class PartitionDictionaries {
+    private static final byte[] ID_LIST_KEY = {0};
+    private static final long NO_HANDSHAKE = -1;
+    private static final Key ENTRY_KEY = Key.of("dictionary");
+
+    private final LeaderState state;
+    private final List<Long> storedIds = new ArrayList<>();
+    /** By dictionary ID, the outbound sequence after which the target holds it. */
+    private final Map<Long, Long> targetSequences = new HashMap<>();
+
+    private long targetCheckpoint = NO_HANDSHAKE;
+    private List<Long> sessionDictionaryIds = List.of();
+
+    public PartitionDictionaries(LeaderState state) {
+        this.state = state;
+        byte[] encodedIds = state.getRecord(Table.DICTIONARIES, ID_LIST_KEY);
+        if (encodedIds != null) {
+            storedIds.addAll(new ByteReader(encodedIds).readLongs());
+        }
+    }
+
+    public List<Long> listIds() {
+        return List.copyOf(storedIds);
+    }
+
+    public void receiveDictionary(Mutation entry) {
+        storeDictionary(state.getContext()
+                .getDictionaries()
+                .registerDictionary(entry.content().body()));
+    }
+
+    /** Takes the target's dictionaries from its handshake, and streams the ones that it lacks and will not receive. */
+    public void synchronizeTarget(StreamPosition position) {
+        targetCheckpoint = position.checkpoint();
+        targetSequences.values().removeIf(sequence -> sequence <= targetCheckpoint);
+        position.dictionaryIds().forEach(id -> targetSequences.put(id, 0L));
+        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+            sessionDictionaryIds = storedIds.stream()
+                    .filter(id -> !position.dictionaryIds().contains(id))
+                    .toList();
+            sessionDictionaryIds.forEach(id -> targetSequences.put(id, Mutation.NO_SEQUENCE));
+        }
+        storedIds.forEach(this::streamDictionaryIfMissing);
+    }
+
+    /**
+     * Returns the dictionaries that the target lacked at the last handshake. They precede the backlog, because a range of
+     * rule 9 travels in one message, and only its compressed size is bounded.
+     */
+    public List<Mutation> listSessionDictionaries() {
+        return sessionDictionaryIds.stream()
+                .map(id -> new Mutation(
+                        Mutation.NO_SEQUENCE,
+                        Mutation.Kind.DICTIONARY,
+                        ENTRY_KEY,
+                        Version.NONE,
+                        VersionVector.EMPTY,
+                        loadContent(id),
+                        0))
+                .toList();
+    }
+
+    /** Decompresses the bodies whose dictionary the target will lack, and ends the list when it reaches {@code maxBytes}. */
+    public List<Mutation> makeDecodableAtTarget(List<Mutation> mutations, int maxBytes) {
+        var decodableMutations = new ArrayList<Mutation>(mutations.size());
+        long sizeBytes = 0;
+        for (var mutation : mutations) {
+            if (mutation.kind() == Mutation.Kind.DICTIONARY) {
+                recordStreamedDictionary(mutation);
+            }
+            decodableMutations.add(
+                    isDecodableAtTarget(mutation)
+                            ? mutation
+                            : mutation.withContent(state.getBodyDecoder().decodeContent(mutation.content())));
+            sizeBytes += decodableMutations.getLast().getSizeBytes();
+            if (sizeBytes >= maxBytes) {
+                break;
+            }
+        }
+        return decodableMutations;
+    }
+
+    Optional<BodyDictionary> findLatestDictionary() {
+        return storedIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of(state.getBodyDecoder().loadDictionary(storedIds.getLast()));
+    }
+
+    boolean isStored(BodyDictionary dictionary) {
+        return storedIds.contains(dictionary.getId());
+    }
+
+    /** Prepares both sites for bodies that are compressed with {@code dictionary}. */
+    void installDictionary(BodyDictionary dictionary) {
+        if (targetCheckpoint != NO_HANDSHAKE || !isStored(dictionary)) {
+            storeDictionary(dictionary);
+            streamDictionaryIfMissing(dictionary.getId());
+        }
+    }
+
+    private void storeDictionary(BodyDictionary dictionary) {
+        if (isStored(dictionary)) {
+            return;
+        }
+        storedIds.add(dictionary.getId());
+        var writer = new ByteWriter();
+        writer.writeLongs(storedIds);
+        state.putRecord(Table.DICTIONARIES, ID_LIST_KEY, writer.toByteArray());
+        state.putRecord(Table.DICTIONARIES, BodyDictionary.encodeRecordKey(dictionary.getId()), dictionary.getBytes());
+    }
+
+    private void streamDictionaryIfMissing(long id) {
+        if (!targetSequences.containsKey(id)) {
+
+            state.appendMutation(
+                    Mutation.Kind.DICTIONARY, ENTRY_KEY, Version.NONE, VersionVector.EMPTY, loadContent(id));
+            targetSequences.put(id, state.getValue(HeaderField.LAST_SEQUENCE));
+        }
+    }
+
+    private Content loadContent(long id) {
+        return Content.ofRaw(0, state.getBodyDecoder().loadDictionary(id).getBytes());
+    }
+
+    // An earlier leader's entry in the backlog counts too, unless the target will ignore it as a duplicate.
+    private void recordStreamedDictionary(Mutation entry) {
+        if (entry.sequence() > targetCheckpoint) {
+            long id = BodyDictionary.computeId(entry.content().body());
+            targetSequences.merge(id, entry.sequence(), Math::min);
+        }
+    }
+
+    private boolean isDecodableAtTarget(Mutation mutation) {
+        var content = mutation.content();
+        if (content.encoding() == Content.RAW) {
+            return true;
+        }
+        Long dictionarySequence = targetSequences.get(BodyCompressor.readDictionaryId(content.body()));
+        return dictionarySequence != null && dictionarySequence < mutation.sequence();
+    }
+}

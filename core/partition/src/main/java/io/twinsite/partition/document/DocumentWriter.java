@@ -1,0 +1,156 @@
+package io.twinsite.partition.document;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.storage.DocumentTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns decided writes into effects, and maintains the vector, the CAS, the change sequence and the document counts.
+ *
+ * <p>Each {@code current} parameter is the result of {@link #getMetadata} for the same key.
+ */
+public final class DocumentWriter {
+
+    private final LeaderState state;
+
+    public DocumentWriter(LeaderState state) {
+        this.state = state;
+    }
+
+    /** Returns the newest metadata. An absent key reads as deleted, with {@link Version#NONE} and CAS 0. */
+    public DocumentMetadata getMetadata(Key key) {
+        var metadata = state.getMetadata(key);
+        return metadata == null ? DocumentMetadata.ABSENT : metadata;
+    }
+
+    /** Returns true only if the body and the user attributes take at most {@code maxBytes}. Reads no record. */
+    boolean isContentWithin(Key key, DocumentMetadata current, int maxBytes) {
+        return isCommitted(current) && getCommittedDocuments().estimateSizeBytes(key) <= maxBytes;
+    }
+
+    Attributes getUserAttributes(Key key, DocumentMetadata current) {
+        var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
+        return (document == null ? state.getContent(key) : document.content()).userAttributes();
+    }
+
+    /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
+    public long getTimestampFloor(DocumentMetadata current) {
+        return Math.max(current.version().timestamp(), state.getValue(HeaderField.PURGE_FLOOR));
+    }
+
+    long getNextCas(DocumentMetadata current, long timestamp) {
+        long floor = Math.max(state.getValue(HeaderField.CAS_FLOOR), state.getValue(HeaderField.PURGE_FLOOR));
+        return Math.max(timestamp, Math.max(current.cas(), floor) + 1);
+    }
+
+    /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
+    DocumentMetadata writeLocal(
+            Key key, DocumentMetadata current, Version version, @Nullable Content content, Attributes localAttributes) {
+        var document =
+                createDocument(key, current, version, current.vector().withVersion(version), content, localAttributes);
+        long sequence = state.addValue(HeaderField.LAST_SEQUENCE, 1);
+        state.addEffect(
+                new Effect.LocalWrite(document, sequence, state.getClock().stampMutation()));
+        return document.metadata();
+    }
+
+    /** Stores a write from the other site. Null {@code content} writes a tombstone. */
+    public void writeReplicated(
+            Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable Content content) {
+        state.addEffect(new Effect.ReplicatedWrite(
+                createDocument(key, current, version, vector, content, current.localAttributes())));
+    }
+
+    /** Changes the local attributes and the CAS, and nothing that is replicated (rule 6). */
+    DocumentMetadata writeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
+        long changeSequence = state.addValue(HeaderField.CHANGE_SEQUENCE, 1);
+        var metadata =
+                new DocumentMetadata(current.version(), current.vector(), false, cas, changeSequence, localAttributes);
+        state.addEffect(new Effect.PutMetadata(key, metadata, true));
+        return metadata;
+    }
+
+    public void writeVector(Key key, DocumentMetadata current, VersionVector vector) {
+        var metadata = new DocumentMetadata(
+                current.version(),
+                vector,
+                current.deleted(),
+                current.cas(),
+                current.changeSequence(),
+                current.localAttributes());
+        state.addEffect(new Effect.PutMetadata(key, metadata, false));
+    }
+
+    /**
+     * Removes a tombstone. Two floors keep the version and the CAS of a re-created document above it (rule 7). They are
+     * separate so that a CAS from the future dates no write.
+     */
+    public void removeTombstone(Key key, DocumentMetadata current) {
+        var tombstone = removeDocument(key, current);
+        boolean hasCasFloor = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+        state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.version().timestamp());
+        state.raiseValue(hasCasFloor ? HeaderField.CAS_FLOOR : HeaderField.PURGE_FLOOR, tombstone.cas());
+        state.getContext().countEvent(StoreCounter.TOMBSTONES_PURGED);
+    }
+
+    /**
+     * Removes a document or tombstone that exists, and returns the removed tombstone. A document first becomes a
+     * tombstone of the same version, so that the change feed reports a delete.
+     */
+    public DocumentMetadata removeDocument(Key key, DocumentMetadata current) {
+        var tombstone = current;
+        if (!current.deleted()) {
+            writeReplicated(key, current, current.version(), current.vector(), null);
+            tombstone = getMetadata(key);
+        }
+        state.addValue(HeaderField.TOMBSTONE_COUNT, -1);
+        state.addEffect(new Effect.RemoveDocument(key, tombstone.changeSequence()));
+        return tombstone;
+    }
+
+    private Document createDocument(
+            Key key,
+            DocumentMetadata current,
+            Version version,
+            VersionVector vector,
+            @Nullable Content content,
+            Attributes localAttributes) {
+        boolean isDelete = content == null;
+        if (current.cas() != DocumentMetadata.ABSENT.cas()) {
+            state.addValue(getCountField(current.deleted()), -1);
+        }
+        state.addValue(getCountField(isDelete), 1);
+        var metadata = new DocumentMetadata(
+                version,
+                vector,
+                isDelete,
+                getNextCas(current, version.timestamp()),
+                state.addValue(HeaderField.CHANGE_SEQUENCE, 1),
+                localAttributes);
+        return new Document(key, metadata, content == null ? Content.EMPTY : content);
+    }
+
+    // Invariant: every change of a document's content takes a new change sequence.
+    private boolean isCommitted(DocumentMetadata current) {
+        return current.changeSequence() <= state.getCommitted().getHeader().getValue(HeaderField.CHANGE_SEQUENCE);
+    }
+
+    private DocumentTable getCommittedDocuments() {
+        return state.getCommitted().getStorage().getDocuments();
+    }
+
+    private static HeaderField getCountField(boolean isDeleted) {
+        return isDeleted ? HeaderField.TOMBSTONE_COUNT : HeaderField.DOCUMENT_COUNT;
+    }
+}

@@ -1,0 +1,83 @@
+package io.twinsite.partition.document;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.HybridClock;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.HeaderField;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's hybrid clock (rule 8). Its value is replicated, so it survives restart and failover. */
+public final class PartitionClock {
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final LeaderState state;
+    private final long boundNanos;
+    private final FutureVersionCounter futureVersions;
+    private LongConsumer returnListener = _ -> {};
+
+    public PartitionClock(LeaderState state) {
+        this.state = state;
+        this.boundNanos = state.getContext().getSettings().clockSkewBound().toNanos();
+        this.futureVersions = new FutureVersionCounter(state);
+        scheduleCheck();
+    }
+
+    /** {@code listener} gets the timestamp to which the clock returns from the future, within the entry that lowers it. */
+    public void setReturnListener(LongConsumer listener) {
+        returnListener = listener;
+    }
+
+    /** See {@link FutureVersionCounter#getCount}. */
+    public @Nullable Long getFutureVersionCount() {
+        return futureVersions.getCount();
+    }
+
+    /** Returns a new timestamp. The entry that stores it also carries the clock's new value. */
+    public long issueTimestamp() {
+        long nowNanos = state.getContext().getWallNanos();
+        returnFromFuture(nowNanos);
+        long timestamp = HybridClock.getNextTimestamp(state.getValue(HeaderField.HYBRID_CLOCK), nowNanos);
+        state.setValueLazily(HeaderField.HYBRID_CLOCK, timestamp);
+        return timestamp;
+    }
+
+    /** Advances the clock to {@code timestamp}, or returns false if that would take it beyond the skew bound. */
+    public boolean observeTimestamp(long timestamp) {
+        if (timestamp <= state.getValue(HeaderField.HYBRID_CLOCK)) {
+            return true;
+        }
+        if (HybridClock.isBeyondBound(timestamp, state.getContext().getWallNanos(), boundNanos)) {
+            futureVersions.raiseLimit(timestamp);
+            return false;
+        }
+        state.setValueLazily(HeaderField.HYBRID_CLOCK, timestamp);
+        return true;
+    }
+
+    private void scheduleCheck() {
+        state.startTimer(CHECK_INTERVAL_NANOS, () -> {
+            returnFromFuture(state.getContext().getWallNanos());
+            futureVersions.scanIfDue();
+            scheduleCheck();
+        });
+    }
+
+    private void returnFromFuture(long nowNanos) {
+        long timestamp = state.getValue(HeaderField.HYBRID_CLOCK);
+        if (!HybridClock.isBeyondBound(timestamp, nowNanos, boundNanos)) {
+            return;
+        }
+        futureVersions.raiseLimit(timestamp);
+        var context = state.getContext();
+        // A leader of version 1 would not cap the arrival times of queued writes.
+        if (context.getSiteTime().isConfirmed() && context.getClusterVersion().isActive(ClusterVersion.V2)) {
+            state.setValue(HeaderField.HYBRID_CLOCK, nowNanos);
+            state.setValue(
+                    HeaderField.BRANCH_END_TIMESTAMP,
+                    Math.min(nowNanos, state.getValue(HeaderField.BRANCH_END_TIMESTAMP)));
+            returnListener.accept(nowNanos);
+        }
+    }
+}

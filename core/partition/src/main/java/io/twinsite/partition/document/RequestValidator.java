@@ -1,0 +1,96 @@
+package io.twinsite.partition.document;
+
+import io.twinsite.model.Limits;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.AttributePath;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.api.Update;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the faults of a request that do not depend on the document, so that they are reported before it is accepted. */
+public final class RequestValidator {
+    private static final String VERSION_ATTRIBUTE = "_vv";
+    private static final String VIRTUAL_ATTRIBUTE_PREFIX = "$";
+
+    private RequestValidator() {}
+
+    /** Returns null if {@code request} is valid. */
+    public static @Nullable Failure validateRequest(Request request) {
+        if (request instanceof Request.Write write) {
+            if (write.update() instanceof Update.Put put) {
+                return validateBody(put.body());
+            }
+            return write.update() instanceof Update.Edit edit ? validateEdit(edit, write.condition()) : null;
+        }
+        if (request instanceof Request.Lock lock
+                && (lock.durationMillis() < 1 || lock.durationMillis() > Limits.MAX_LOCK_MILLIS)) {
+            return new Failure(
+                    ErrorCode.INVALID,
+                    "lock duration must be in [1, limit]: duration_ms=%d, limit=%d"
+                            .formatted(lock.durationMillis(), Limits.MAX_LOCK_MILLIS));
+        }
+        return null;
+    }
+
+    static @Nullable Failure validateAttributeSize(long sizeBytes) {
+        return sizeBytes <= Limits.MAX_ATTRIBUTE_BYTES
+                ? null
+                : new Failure(
+                        ErrorCode.TOO_LARGE,
+                        "attributes are too large: attribute_bytes=%d, limit=%d"
+                                .formatted(sizeBytes, Limits.MAX_ATTRIBUTE_BYTES));
+    }
+
+    private static @Nullable Failure validateBody(byte[] body) {
+        return body.length <= Limits.MAX_BODY_BYTES
+                ? null
+                : new Failure(
+                        ErrorCode.TOO_LARGE,
+                        "body is too large: body_bytes=%d, limit=%d".formatted(body.length, Limits.MAX_BODY_BYTES));
+    }
+
+    private static @Nullable Failure validateEdit(Update.Edit update, Condition condition) {
+        var edits = update.edits();
+        long jsonLength = 0;
+        for (int index = 0; index < edits.size(); index++) {
+            jsonLength += edits.get(index).json().length();
+        }
+        var failure = validateAttributeSize(jsonLength);
+        for (int index = 0; failure == null && index < edits.size(); index++) {
+            failure = validateAttributeEdit(edits.get(index), index);
+        }
+        if (failure != null || update.body() == null) {
+            return failure;
+        }
+        if (condition.kind() != Condition.Kind.CAS && edits.stream().anyMatch(AttributeEdit::isLocal)) {
+            return new Failure(ErrorCode.INVALID, "a write with both a body and local attributes must carry a CAS");
+        }
+        return validateBody(update.body());
+    }
+
+    private static @Nullable Failure validateAttributeEdit(AttributeEdit edit, int index) {
+        String name;
+        try {
+            name = AttributePath.parse(edit.path()).getFirst();
+        } catch (MalformedDataException exception) {
+            return new Failure(ErrorCode.PATH_INVALID, String.valueOf(exception.getMessage()), index);
+        }
+        if (name.equals(VERSION_ATTRIBUTE) || name.startsWith(VIRTUAL_ATTRIBUTE_PREFIX)) {
+            return new Failure(ErrorCode.READ_ONLY_ATTRIBUTE, "attribute is read-only: name=" + name, index);
+        }
+        boolean isValueValid = edit.operation() == AttributeEdit.Operation.REMOVE
+                || (edit.expandMacro()
+                        ? edit.json().equals(AttributeEdit.CAS_MACRO)
+                        : AttributeEditor.isJson(edit.json()));
+        return isValueValid
+                ? null
+                : new Failure(
+                        ErrorCode.VALUE_INVALID,
+                        "attribute value must be JSON or the CAS macro: path=" + edit.path(),
+                        index);
+    }
+}

@@ -1,0 +1,205 @@
+package io.twinsite.partition.feed;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.Key;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
+import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.ScanOrder;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's change feed. Sequences are replicated state, so a cursor is valid on every replica. */
+public final class ChangeFeed {
+    private final ChangeRing ring;
+    private final DocumentTable documents;
+    private final AtomicLong publishedSequence = new AtomicLong();
+    private final LongSupplier sequenceView = publishedSequence::getAcquire;
+    private long lastOffset = ChangeRing.NO_RECORD;
+    private long lastSequence;
+    private long removedSequence;
+
+    public ChangeFeed(ChangeRing ring, DocumentTable documents) {
+        this.ring = ring;
+        this.documents = documents;
+    }
+
+    /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. */
+    public void resetSequences(long sequence, long newRemovedSequence) {
+        lastOffset = ChangeRing.NO_RECORD;
+        lastSequence = sequence;
+        publishedSequence.setRelease(lastSequence);
+        removedSequence = newRemovedSequence;
+    }
+
+    /** See {@link io.twinsite.partition.api.PartitionQueries#getChangeSequenceView}. */
+    public LongSupplier getSequenceView() {
+        return sequenceView;
+    }
+
+    /** Returns an upper bound on the sequences of the deletes that a scan can no longer report. */
+    public long getRemovedSequence() {
+        return removedSequence;
+    }
+
+    /** Records that the tombstone with {@code changeSequence}, or with some lower sequence, no longer exists. */
+    public void recordRemoval(long changeSequence) {
+        removedSequence = Math.max(removedSequence, Math.min(changeSequence, lastSequence));
+    }
+
+    public void recordWrite(Document document) {
+        recordChange(document.key(), getWriteKind(document.metadata()), document.metadata());
+    }
+
+    public void recordChange(Key key, Change.Kind kind, DocumentMetadata metadata) {
+        advanceSequence(metadata.changeSequence());
+        var version = metadata.version();
+        lastOffset = ring.appendRecord(lastOffset, key, kind, version.timestamp(), version.site(), metadata.cas());
+    }
+
+    public void recordChange(EncodedDocument document, Change.Kind kind) {
+        advanceSequence(document.getChangeSequence());
+        lastOffset = ring.appendRecord(
+                lastOffset, document.getKey(), kind, document.getTimestamp(), document.getSite(), document.getCas());
+    }
+
+    private void advanceSequence(long changeSequence) {
+        if (changeSequence != lastSequence + 1) {
+            throw new IllegalStateException("change sequences must be consecutive: changeSequence=%d, lastSequence=%d"
+                    .formatted(changeSequence, lastSequence));
+        }
+        lastSequence++;
+        publishedSequence.setRelease(lastSequence);
+    }
+
+    /** Returns the page after {@code cursor}, in the history that the partition's {@code streamId} identifies. */
+    public ChangePage readChanges(ChangeCursor cursor, int limit, long streamId) {
+        if (StreamOffer.getGeneration(cursor.streamId()) > StreamOffer.getGeneration(streamId)) {
+            // This replica is a deposed leader, or has yet to detect that its site went backward.
+            return new ChangePage(List.of(), cursor, false);
+        }
+        var page = readPage(cursor, limit);
+        if (streamId == StreamOffer.INITIAL_STREAM_ID) {
+            return page;
+        }
+        return new ChangePage(
+                page.changes().stream()
+                        .map(change -> change.withCursor(change.cursor().withStreamId(streamId)))
+                        .toList(),
+                page.nextCursor().withStreamId(streamId),
+                page.hasMore(),
+                page.omitsDeletes(),
+                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()));
+    }
+
+    /** Returns whether a retained change shows that {@code key} had {@code version}. */
+    public boolean containsVersion(Key key, Version version) {
+        long offset = lastOffset;
+        for (long sequence = lastSequence; ring.isRetained(offset); sequence--) {
+            if (ring.getTimestamp(offset) == version.timestamp()) {
+                var change = ring.readChange(offset, sequence);
+                if (change.key().equals(key) && change.version().equals(version)) {
+                    return true;
+                }
+            }
+            offset = ring.getPreviousOffset(offset);
+        }
+        return false;
+    }
+
+    private ChangePage readPage(ChangeCursor cursor, int limit) {
+        if (cursor.sequence() >= lastSequence || cursor.scanEndSequence() > lastSequence) {
+            return new ChangePage(List.of(), cursor, false);
+        }
+        if (cursor.isScanning()) {
+            return scanDocuments(cursor, limit);
+        }
+        var page = readRetainedChanges(cursor, limit);
+        return page != null
+                ? page
+                : scanDocuments(createScanCursor(cursor.sequence(), lastSequence, ScanOrder.START), limit);
+    }
+
+    private @Nullable ChangePage readRetainedChanges(ChangeCursor cursor, int limit) {
+        long afterSequence = cursor.sequence();
+        long pageEndSequence = Math.min(lastSequence, afterSequence + limit);
+        var changes = new ArrayList<Change>();
+        long offset = lastOffset;
+        for (long sequence = lastSequence; sequence > afterSequence; sequence--) {
+            if (!ring.isRetained(offset)) {
+                return null;
+            }
+            if (sequence <= pageEndSequence) {
+                var change = ring.readChange(offset, sequence);
+                changes.add(sequence <= cursor.scanEndSequence() ? coalesceWithSkippedState(change, cursor) : change);
+            }
+            offset = ring.getPreviousOffset(offset);
+        }
+        return new ChangePage(
+                changes.reversed(),
+                ChangeCursor.ofSequenceAfterScan(pageEndSequence, cursor.scanEndSequence()),
+                pageEndSequence < lastSequence);
+    }
+
+    // An import made during a scan makes the scan skip its document, so the import also stands for any write before it.
+    private static Change coalesceWithSkippedState(Change change, ChangeCursor cursor) {
+        boolean isImport = change.kind() == Change.Kind.IMPORT;
+        return new Change(
+                ChangeCursor.ofSequenceAfterScan(change.cursor().sequence(), cursor.scanEndSequence()),
+                change.key(),
+                isImport ? Change.Kind.PUT : change.kind(),
+                change.version(),
+                change.cas(),
+                isImport);
+    }
+
+    // A document that changed after scanEndSequence is skipped here and delivered when the feed resumes there.
+    private ChangePage scanDocuments(ChangeCursor cursor, int limit) {
+        var page = documents.scanMetadata(parseScanPosition(cursor), limit);
+        var changes = new ArrayList<Change>();
+        for (var document : page.documents()) {
+            var metadata = document.metadata();
+            if (metadata.changeSequence() > cursor.sequence()
+                    && metadata.changeSequence() <= cursor.scanEndSequence()) {
+                changes.add(new Change(
+                        cursor, document.key(), getWriteKind(metadata), metadata.version(), metadata.cas(), true));
+            }
+        }
+        var nextCursor = page.isLast()
+                ? ChangeCursor.ofSequenceAfterScan(cursor.scanEndSequence(), lastSequence)
+                : createScanCursor(cursor.sequence(), cursor.scanEndSequence(), page.nextPosition());
+        boolean hasMore = !page.isLast() || cursor.scanEndSequence() < lastSequence;
+        return new ChangePage(changes, nextCursor, hasMore, omitsDeletes(cursor), false);
+    }
+
+    // A scan from sequence 0 needs only the deletes after its end. Their loss is reported before the scan ends, because
+    // its remaining pages may be empty, and then a client never gets a later cursor.
+    private boolean omitsDeletes(ChangeCursor scanCursor) {
+        if (scanCursor.sequence() > 0) {
+            return removedSequence > scanCursor.sequence();
+        }
+        return removedSequence > scanCursor.scanEndSequence()
+                && readRetainedChanges(ChangeCursor.ofSequence(scanCursor.scanEndSequence()), 1) == null;
+    }
+
+    private static ChangeCursor createScanCursor(long sequence, long scanEndSequence, long position) {
+        return new ChangeCursor(sequence, scanEndSequence, HexFormat.of().toHexDigits((int) position));
+    }
+
+    private static long parseScanPosition(ChangeCursor cursor) {
+        return HexFormat.fromHexDigitsToLong(cursor.scanPosition());
+    }
+
+    private static Change.Kind getWriteKind(DocumentMetadata metadata) {
+        return metadata.deleted() ? Change.Kind.DELETE : Change.Kind.PUT;
+    }
+}

@@ -1,0 +1,22 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
+
+/** One entry of a document's durable queue. */
+sealed interface DeferredWrite {
+    /** Returns whether the document may be absent once this entry has landed. */
+    default boolean isDelete() {
+        return switch (this) {
+            case Local local -> local.write().update() instanceof Update.Delete;
+            case Replicated replicated -> replicated.mutation().kind().isTombstone();
+        };
+    }
+
+    /** A client's write, which keeps the hybrid timestamp of its arrival. */
+    record Local(Request.Write write, long arrivalTimestamp) implements DeferredWrite {}
+
+    /** A write or purge marker from the other site. */
+    record Replicated(Mutation mutation) implements DeferredWrite {}
+}

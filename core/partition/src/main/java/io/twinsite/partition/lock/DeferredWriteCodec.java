@@ -1,0 +1,132 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Key;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the entries of the durable queues. */
+final class DeferredWriteCodec {
+    private static final int REPLICATED = 1;
+    private static final int LOCAL_PUT = 2;
+    private static final int LOCAL_DELETE = 3;
+    private static final int LOCAL_EDIT = 4;
+    private static final int LOCAL_EDIT_WITH_FLAGS = 5;
+
+    // An element's index is its code in the disk format.
+    private static final List<Condition.Kind> CONDITION_KINDS =
+            List.of(Condition.Kind.NONE, Condition.Kind.ABSENT, Condition.Kind.EXISTS, Condition.Kind.CAS);
+    private static final List<AttributeEdit.Operation> OPERATIONS = List.of(
+            AttributeEdit.Operation.UPSERT,
+            AttributeEdit.Operation.INSERT,
+            AttributeEdit.Operation.REPLACE,
+            AttributeEdit.Operation.REMOVE);
+
+    private DeferredWriteCodec() {}
+
+    static byte[] encodeKey(Key key, long position) {
+        var writer = new ByteWriter();
+        key.writeTo(writer);
+        writer.writeLong(position);
+        return writer.toByteArray();
+    }
+
+    static byte[] encodeValue(DeferredWrite deferred) {
+        var writer = new ByteWriter();
+        switch (deferred) {
+            case DeferredWrite.Replicated replicated -> {
+                writer.writeByte(REPLICATED);
+                replicated.mutation().writeTo(writer);
+            }
+            case DeferredWrite.Local local -> {
+                writeUpdate(local.write().update(), writer);
+                writer.writeByte(
+                        CONDITION_KINDS.indexOf(local.write().condition().kind()));
+                writer.writeVarLong(local.write().condition().cas());
+                writer.writeLong(local.arrivalTimestamp());
+            }
+        }
+        return writer.toByteArray();
+    }
+
+    static DeferredWrite decodeValue(Key key, byte[] value) {
+        var reader = new ByteReader(value);
+        int code = reader.readByte();
+        if (code == REPLICATED) {
+            return new DeferredWrite.Replicated(Mutation.readFrom(reader));
+        }
+        Update update = switch (code) {
+            case LOCAL_PUT -> new Update.Put(reader.readInt(), reader.readBytes());
+            case LOCAL_DELETE -> new Update.Delete();
+            case LOCAL_EDIT -> readEdit(reader, null);
+            case LOCAL_EDIT_WITH_FLAGS -> readEdit(reader, reader.readInt());
+            default -> throw new MalformedDataException("unknown deferred write: code=" + code);
+        };
+        var condition = new Condition(readCode(reader, CONDITION_KINDS), reader.readVarLong());
+        return new DeferredWrite.Local(new Request.Write(key, update, condition), reader.readLong());
+    }
+
+    private static void writeUpdate(Update update, ByteWriter writer) {
+        switch (update) {
+            case Update.Put put -> {
+                writer.writeByte(LOCAL_PUT);
+                writer.writeInt(put.flags());
+                writer.writeBytes(put.body());
+            }
+            case Update.Delete() -> writer.writeByte(LOCAL_DELETE);
+            case Update.Edit edit -> writeEdit(edit, writer);
+        }
+    }
+
+    private static void writeEdit(Update.Edit update, ByteWriter writer) {
+        if (update.flags() == null) {
+            writer.writeByte(LOCAL_EDIT);
+        } else {
+            writer.writeByte(LOCAL_EDIT_WITH_FLAGS);
+            writer.writeInt(update.flags());
+        }
+        writer.writeVarLong(update.edits().size());
+        for (var edit : update.edits()) {
+            writer.writeByte(OPERATIONS.indexOf(edit.operation()));
+            writer.writeString(edit.path());
+            writer.writeString(edit.json());
+            writer.writeBoolean(edit.createParents());
+            writer.writeBoolean(edit.expandMacro());
+        }
+        writer.writeBoolean(update.body() != null);
+        if (update.body() != null) {
+            writer.writeBytes(update.body());
+        }
+        writer.writeBoolean(update.importOnly());
+    }
+
+    private static <T> T readCode(ByteReader reader, List<T> valuesByCode) {
+        int code = reader.readByte();
+        if (code >= valuesByCode.size()) {
+            throw new MalformedDataException(
+                    "unknown code in a deferred write: code=%d, values=%s".formatted(code, valuesByCode));
+        }
+        return valuesByCode.get(code);
+    }
+
+    private static Update.Edit readEdit(ByteReader reader, @Nullable Integer flags) {
+        var edits = new ArrayList<AttributeEdit>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            edits.add(new AttributeEdit(
+                    readCode(reader, OPERATIONS),
+                    reader.readString(),
+                    reader.readString(),
+                    reader.readBoolean(),
+                    reader.readBoolean()));
+        }
+        return new Update.Edit(edits, reader.readBoolean() ? reader.readBytes() : null, reader.readBoolean(), flags);
+    }
+}

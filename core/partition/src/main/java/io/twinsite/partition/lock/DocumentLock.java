@@ -1,0 +1,312 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.document.Failures;
+import io.twinsite.partition.proposal.BatchTask;
+import io.twinsite.partition.proposal.LeaderClock;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.shard.TimerQueue;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.PendingLoads;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's view of one document that is locked or has a queue. */
+final class DocumentLock {
+    private final LockServices services;
+    private final LeaderState state;
+    private final LeaderClock clock;
+    private final Key key;
+    private final LockRecord lockRecord;
+    private final Runnable onRemoved;
+    private final WriteQueue queue;
+    private final HeldMismatches heldMismatches;
+    private final BatchTask drainTask;
+    private final PendingLoads loads = new PendingLoads();
+    private TimerQueue.@Nullable Timer expiryTimer;
+    private @Nullable QueuedLock queuedLock;
+
+    /**
+     * A lock request that waits for the entries before {@code position}. It is not replicated: after a failover no
+     * client would receive its token.
+     */
+    private record QueuedLock(long position, long durationMillis, Consumer<Response> callback) {}
+
+    /** {@code onRemoved} runs when the document has neither a lock nor a queue any more. */
+    DocumentLock(LockServices services, Key key, LockRecord lockRecord, Runnable onRemoved) {
+        this.services = services;
+        this.state = services.state();
+        this.clock = state.getClock();
+        this.key = key;
+        this.lockRecord = lockRecord;
+        this.onRemoved = onRemoved;
+        this.queue = new WriteQueue(state, key, lockRecord);
+        this.heldMismatches = new HeldMismatches(state, services.replies());
+        this.drainTask = new BatchTask(state, this::drainBatch);
+    }
+
+    LockRecord getRecord() {
+        return lockRecord;
+    }
+
+    boolean isLocked() {
+        return lockRecord.isLocked();
+    }
+
+    boolean isHeldBy(long token) {
+        return isLocked() && lockRecord.token == token;
+    }
+
+    boolean isLockQueued() {
+        return queuedLock != null;
+    }
+
+    boolean mayHaveQueuedDelete() {
+        return queue.mayHoldDelete();
+    }
+
+    /** Answers once the present lock has ended and its queue has drained, or after a timeout. */
+    void holdMismatch(Consumer<Response> callback, Response.Failure mismatch) {
+        heldMismatches.holdReply(callback, mismatch);
+    }
+
+    /** Returns a test of whether the entries that are queued now have landed. */
+    BooleanSupplier watchQueuedEntries() {
+        long endPosition = lockRecord.tailPosition;
+        return () -> lockRecord.headPosition >= endPosition;
+    }
+
+    /** Continues what the previous leader left: the lock's expiry, or the drain. */
+    void resume() {
+        if (isLocked()) {
+            startExpiryTimer();
+        } else {
+            drainTask.start();
+        }
+    }
+
+    void expireIfDue() {
+        if (isLocked() && clock.getNanos() >= lockRecord.expiryNanos) {
+            state.getContext().countEvent(StoreCounter.LOCKS_EXPIRED);
+            releaseLock();
+        }
+    }
+
+    /** Grants the lock now or, if there is a queue, after its present entries. No lock may be held or queued. */
+    void requestLock(long durationMillis, Consumer<Response> callback) {
+        queuedLock = new QueuedLock(lockRecord.tailPosition, durationMillis, callback);
+        if (lockRecord.getQueueLength() == 0) {
+            grantQueuedLockIfNext();
+            saveRecord();
+        }
+    }
+
+    void releaseLock() {
+        lockRecord.token = LockRecord.NO_TOKEN;
+        state.getContext().getTimers().cancelTimer(expiryTimer);
+        state.addValue(HeaderField.LOCK_COUNT, -1);
+        saveRecord();
+        startDrainIfUnlocked();
+    }
+
+    /** Applies the holder's write ahead of the queue and releases the lock. A failed write keeps the lock. */
+    Response applyHolderWrite(Update update) {
+        var before = services.documents().getMetadata(key);
+        long timestampFloor = services.documents().getTimestampFloor(before);
+        long timestamp =
+                Math.max(services.partitionClock().issueTimestamp(), timestampFloor + 1) + lockRecord.getQueueLength();
+        var response = services.localWriter().applyWrite(new Request.Write(key, update, Condition.NONE), timestamp);
+        if (response instanceof Response.Written written) {
+            // An import leaves the version unchanged, and beats no write.
+            if (written.version().isNewerThan(before.version())) {
+                lockRecord.holderWrite = new HolderWrite(
+                        lockRecord.headPosition,
+                        lockRecord.tailPosition,
+                        timestampFloor,
+                        written.version(),
+                        before.vector().withVersion(written.version()));
+            }
+            releaseLock();
+        }
+        return response;
+    }
+
+    /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
+    Response.@Nullable Failure deferWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
+        var refusal = queue.addWrite(write, callback);
+        if (refusal == null) {
+            saveRecord();
+            startDrainIfUnlocked();
+        }
+        return refusal;
+    }
+
+    /** Limits the arrival times of the queued local writes to {@code timestamp}. */
+    void capArrivalTimes(long timestamp) {
+        if (lockRecord.localWriteCount > 0) {
+            var oldCap = lockRecord.arrivalCap;
+            lockRecord.arrivalCap = new ArrivalCap(
+                    lockRecord.tailPosition,
+                    oldCap == null ? timestamp : oldCap.limitTimestamp(lockRecord.headPosition, timestamp));
+            saveRecord();
+        }
+    }
+
+    /** Answers the waiting clients at the end of the leadership. */
+    void close() {
+        state.getContext().getTimers().cancelTimer(expiryTimer);
+        queue.close();
+        heldMismatches.close();
+        if (queuedLock != null) {
+            queuedLock.callback().accept(Replies.NOT_LEADER);
+        }
+    }
+
+    private void startExpiryTimer() {
+        expiryTimer = state.startTimer(lockRecord.expiryNanos - clock.getNanos(), this::expireIfDue);
+        clock.startPeriodicLogging();
+    }
+
+    private boolean canDrain() {
+        return !isLocked() && lockRecord.getQueueLength() > 0;
+    }
+
+    private void startDrainIfUnlocked() {
+        if (canDrain()) {
+            drainTask.start();
+        }
+    }
+
+    private boolean drainBatch(BackgroundQueue backgroundQueue) {
+        if (canDrain()) {
+            var documents = state.getCommitted().getStorage().getDocuments();
+            if (!loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
+                return true;
+            }
+            services.damageGuard().requireDrainable(key);
+        }
+        try {
+            while (canDrain() && backgroundQueue.hasBudget()) {
+                applyDeferredWrite(queue.removeHead());
+                grantQueuedLockIfNext();
+            }
+        } catch (CorruptionException damage) {
+            // An entry has left the queue without its effect, so the batch must not be repeated.
+            state.reportDamage(damage);
+            return false;
+        }
+        queue.discardReadAhead();
+        saveRecord();
+        return canDrain();
+    }
+
+    private void applyDeferredWrite(WriteQueue.Head head) {
+        switch (head.write()) {
+            case DeferredWrite.Replicated replicated ->
+                services.mutationResolver().accept(replicated.mutation());
+            case DeferredWrite.Local local -> {
+                Response response = Replies.AMBIGUOUS;
+                try {
+                    response = applyDeferredLocalWrite(local, head.position());
+                } finally {
+                    if (head.callback() != null) {
+                        services.replies().sendAfterCommit(head.callback(), response);
+                    }
+                }
+            }
+        }
+    }
+
+    private Response applyDeferredLocalWrite(DeferredWrite.Local local, long position) {
+        var holderWrite = lockRecord.holderWrite;
+        var cap = lockRecord.arrivalCap;
+        long arrivalTimestamp =
+                cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
+        if (holderWrite == null
+                || position >= holderWrite.endPosition()
+                || !services.localWriter().isBlindWrite(local.write())) {
+            try {
+                return services.localWriter().applyWrite(local.write(), arrivalTimestamp);
+            } catch (DamagedDocumentException _) {
+                return services.damageGuard().createFailure(key);
+            }
+        }
+        long timestamp = cap == null
+                ? holderWrite.getLoserTimestamp(position, arrivalTimestamp)
+                : holderWrite.getCappedLoserTimestamp(position);
+        return services.localWriter().recordLoss(local.write(), timestamp, holderWrite.version(), holderWrite.vector());
+    }
+
+    private void grantQueuedLockIfNext() {
+        var request = queuedLock;
+        if (request != null && request.position() == lockRecord.headPosition) {
+            queuedLock = null;
+            heldMismatches.sendReplies();
+            Response response;
+            try {
+                response = grantLock(request.durationMillis());
+            } catch (CorruptionException damage) {
+                state.reportDamage(damage);
+                response = Replies.NOT_LEADER;
+            }
+            services.replies().sendResult(request.callback(), response);
+        }
+    }
+
+    private Response grantLock(long durationMillis) {
+        var metadata = services.documents().getMetadata(key);
+        if (metadata.deleted()) {
+            return Failures.ofNotFound(key);
+        }
+        Content content;
+        try {
+            content = state.getBodyDecoder().decodeContent(state.getContent(key));
+        } catch (DamagedDocumentException _) {
+            return services.damageGuard().createFailure(key);
+        }
+        lockRecord.token = createToken();
+        lockRecord.expiryNanos = clock.logReading() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
+        startExpiryTimer();
+        state.addValue(HeaderField.LOCK_COUNT, 1);
+        state.getContext().countEvent(StoreCounter.LOCKS_GRANTED);
+
+        return new Response.LockGranted(lockRecord.token, new Document(key, metadata, content));
+    }
+
+    // A leader that reads only version 1 would take a positive token for a CAS.
+    private long createToken() {
+        var random = state.getContext().getRandom();
+        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
+                ? random.nextLong(Limits.MIN_LOCK_TOKEN, Long.MAX_VALUE)
+                : random.nextLong(Long.MIN_VALUE, Condition.LOCK_SENTINEL);
+    }
+
+    private void saveRecord() {
+        if (isLocked() || lockRecord.getQueueLength() > 0) {
+            state.putRecord(
+                    Table.LOCKS,
+                    key.getBytes(),
+                    lockRecord.encode(state.getContext().getClusterVersion()));
+        } else {
+            state.deleteRecord(Table.LOCKS, key.getBytes());
+            onRemoved.run();
+            heldMismatches.sendReplies();
+        }
+    }
+}

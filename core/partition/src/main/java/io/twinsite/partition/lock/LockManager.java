@@ -1,0 +1,227 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.document.Failures;
+import io.twinsite.partition.document.LocalWriter;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Routes a leader's writes and lock requests: past the lock, into its queue, or to a failure. */
+public final class LockManager {
+    private static final int LOAD_PAGE_RECORDS = 4096;
+
+    private final LockServices services;
+    private final LeaderState state;
+    private final Replies replies;
+    private final Map<Key, DocumentLock> locks = new LinkedHashMap<>();
+
+    public LockManager(LockServices services) {
+        this.services = services;
+        this.state = services.state();
+        this.replies = services.replies();
+        services.partitionClock()
+                .setReturnListener(timestamp -> locks.values().forEach(lock -> lock.capArrivalTimes(timestamp)));
+        if (state.getValue(HeaderField.LOCK_COUNT) > 0 || state.getValue(HeaderField.DEFERRED_COUNT) > 0) {
+            loadLocks();
+        }
+    }
+
+    /** Returns whether the document is locked or has a queue, in the newest state. */
+    public boolean isBlocked(Key key) {
+        return locks.containsKey(key);
+    }
+
+    /** Returns whether the document is locked in the committed state. */
+    public boolean isLockCommitted(Key key) {
+        var lockRecord = findCommittedRecord(key);
+        return lockRecord != null && lockRecord.isLocked();
+    }
+
+    /** Answers a read that found {@code document} in the committed state, with the lock and queue of that state. */
+    public Response createReadResponse(Key key, @Nullable Document document) {
+        var lockRecord = findCommittedRecord(key);
+        long queueLength = lockRecord == null ? 0 : lockRecord.getQueueLength();
+        if (document != null) {
+            return new Response.Found(document, lockRecord != null && lockRecord.isLocked(), queueLength);
+        }
+        // "Not found" would hide the queue. A missing document has no lock, so its queue is already draining.
+        return queueLength == 0
+                ? Failures.ofNotFound(key)
+                : new Response.Failure(
+                        ErrorCode.OVERLOADED,
+                        "the document's queued writes are landing; retry: queued_write_count=" + queueLength);
+    }
+
+    public boolean isLockQueued(Key key) {
+        var lock = locks.get(key);
+        return lock != null && lock.isLockQueued();
+    }
+
+    /** Returns whether {@code request} is a write or an unlock with the token of its document's lock. */
+    public boolean isReleaseByHolder(Request request) {
+        return switch (request) {
+            case Request.Write write ->
+                write.condition().hasLockToken()
+                        && isHeldBy(write.key(), write.condition().cas());
+            case Request.Unlock unlock -> isHeldBy(unlock.key(), unlock.token());
+            case Request.Get _, Request.Lock _ -> false;
+        };
+    }
+
+    public void submitWrite(Request.Write write, Consumer<Response> callback) {
+        var lock = findLock(write.key());
+        if (write.condition().hasLockToken()) {
+            replies.sendResult(
+                    callback,
+                    lock != null && lock.isHeldBy(write.condition().cas())
+                            ? lock.applyHolderWrite(write.update())
+                            : Failures.ofStaleToken(write.key()));
+        } else if (lock == null) {
+            replies.sendResult(
+                    callback,
+                    services.localWriter()
+                            .applyWrite(write, services.partitionClock().issueTimestamp()));
+        } else {
+            submitBlockedWrite(lock, write, callback);
+        }
+    }
+
+    public void lockDocument(Request.Lock request, Consumer<Response> callback) {
+        var key = request.key();
+        var lock = findLock(key);
+        if (lock == null && services.documents().getMetadata(key).deleted()) {
+            replies.sendResult(callback, Failures.ofNotFound(key));
+        } else if (lock != null && (lock.isLocked() || lock.isLockQueued())) {
+            replies.sendResult(callback, Failures.ofLocked(key));
+        } else {
+            getOrCreateLock(key).requestLock(request.durationMillis(), callback);
+        }
+    }
+
+    public Response unlockDocument(Request.Unlock request) {
+        var lock = findLock(request.key());
+        if (lock == null || !lock.isLocked()) {
+            return Failures.ofNotLocked(request.key());
+        }
+        if (!lock.isHeldBy(request.token())) {
+            return Failures.ofLocked(request.key());
+        }
+        lock.releaseLock();
+        return new Response.Unlocked();
+    }
+
+    /** Queues a replicated write or purge marker. No limit applies. */
+    public void deferMutation(Mutation mutation) {
+        getOrCreateLock(mutation.key()).deferWrite(new DeferredWrite.Replicated(mutation), null);
+        state.getContext().countEvent(StoreCounter.DEFERRED_REPLICATED_WRITES);
+    }
+
+    /** Returns a test of whether all the entries that are queued now have landed. */
+    public BooleanSupplier watchQueuedEntries() {
+        var pendingQueues = new ArrayDeque<BooleanSupplier>();
+        locks.values().forEach(lock -> pendingQueues.add(lock.watchQueuedEntries()));
+        return () -> {
+            pendingQueues.removeIf(BooleanSupplier::getAsBoolean);
+            return pendingQueues.isEmpty();
+        };
+    }
+
+    /** Answers the waiting clients at the end of the leadership. */
+    public void close() {
+        locks.values().forEach(DocumentLock::close);
+        locks.clear();
+    }
+
+    private @Nullable LockRecord findCommittedRecord(Key key) {
+        if (state.isRecordPending(Table.LOCKS, key.getBytes())) {
+            return LockRecord.readCommitted(state.getCommitted(), key);
+        }
+        var lock = locks.get(key);
+        return lock == null ? null : lock.getRecord();
+    }
+
+    private boolean isHeldBy(Key key, long token) {
+        var lock = locks.get(key);
+        return lock != null && lock.isHeldBy(token);
+    }
+
+    // A queued write whose condition is already false would time out as ambiguous, and could succeed much later.
+    private void submitBlockedWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {
+        var failure = LocalWriter.checkCondition(
+                write.key(), write.condition(), services.documents().getMetadata(write.key()));
+        if (failure == null || (failure.code() == ErrorCode.EXISTS && lock.mayHaveQueuedDelete())) {
+            deferLocalWrite(lock, write, callback);
+        } else if (failure.code() == ErrorCode.CAS_MISMATCH) {
+            holdMismatch(lock, failure, callback);
+        } else {
+            replies.sendResult(callback, failure);
+        }
+    }
+
+    private void holdMismatch(DocumentLock lock, Response.Failure mismatch, Consumer<Response> callback) {
+        var refusal = state.getContext().getAdmission().checkDeferredReply();
+        if (refusal == null) {
+            lock.holdMismatch(callback, mismatch);
+        } else {
+            callback.accept(refusal);
+        }
+    }
+
+    private void deferLocalWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {
+        var deferred = new DeferredWrite.Local(write, services.partitionClock().issueTimestamp());
+        var refusal = lock.deferWrite(deferred, write.replyWhenQueued() ? null : callback);
+        if (refusal != null) {
+            callback.accept(refusal);
+            return;
+        }
+        state.getContext().countEvent(StoreCounter.DEFERRED_LOCAL_WRITES);
+        if (write.replyWhenQueued()) {
+            replies.sendAfterCommit(callback, new Response.Queued());
+        }
+    }
+
+    // Timers run only at ticks, so a request checks the expiry itself.
+    private @Nullable DocumentLock findLock(Key key) {
+        var lock = locks.get(key);
+        if (lock == null) {
+            return null;
+        }
+        lock.expireIfDue();
+        return locks.get(key);
+    }
+
+    private DocumentLock getOrCreateLock(Key key) {
+        var lock = locks.get(key);
+        return lock != null ? lock : addLock(key, new LockRecord());
+    }
+
+    private DocumentLock addLock(Key key, LockRecord lockRecord) {
+        var lock = new DocumentLock(services, key, lockRecord, () -> locks.remove(key));
+        locks.put(key, lock);
+        return lock;
+    }
+
+    private void loadLocks() {
+        var table = state.getCommitted().getTable(Table.LOCKS);
+        var rows = table.scanRecords(new byte[0], null, LOAD_PAGE_RECORDS, Integer.MAX_VALUE);
+        while (!rows.isEmpty()) {
+            rows.forEach(row ->
+                    addLock(new Key(row.key()), LockRecord.decode(row.value())).resume());
+            rows = table.scanRecords(rows.getLast().getSuccessorKey(), null, LOAD_PAGE_RECORDS, Integer.MAX_VALUE);
+        }
+    }
+}

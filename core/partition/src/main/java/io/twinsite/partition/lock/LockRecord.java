@@ -1,0 +1,113 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.LockStatus;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.Table;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of a document that is locked or has a queue. Queue positions are {@code [head, tail)}. */
+public final class LockRecord {
+    static final long NO_TOKEN = 0;
+
+    /** Precedes the format version. A record of version 1 has neither, and starts with its token. */
+    private static final long VERSION_MARKER = Condition.LOCK_SENTINEL;
+
+    long token = NO_TOKEN;
+    /** The elapsed-time clock's value at which the lock expires. */
+    long expiryNanos;
+
+    long headPosition;
+    long tailPosition;
+    long localWriteCount;
+
+    /** The encoded size of the queue, without the entries that a record of version 1 covered. */
+    long queuedBytes;
+
+    /** No entry at this position or later is a delete. */
+    long deleteEndPosition;
+
+    @Nullable
+    HolderWrite holderWrite;
+
+    @Nullable
+    ArrivalCap arrivalCap;
+
+    /** Returns the committed record of {@code key}, or an empty one. */
+    public static LockRecord readCommitted(AppliedState state, Key key) {
+        byte[] value = state.getTable(Table.LOCKS).getRecord(key.getBytes());
+        return value == null ? new LockRecord() : decode(value);
+    }
+
+    static LockRecord decode(byte[] value) {
+        var reader = new ByteReader(value);
+        var lockRecord = new LockRecord();
+        lockRecord.token = reader.readLong();
+        int formatVersion = ClusterVersion.V1;
+        if (lockRecord.token == VERSION_MARKER) {
+            formatVersion = ClusterVersion.requireSupported("lock record", reader.readByte());
+            lockRecord.token = reader.readLong();
+        }
+        lockRecord.expiryNanos = reader.readVarLong();
+        lockRecord.headPosition = reader.readVarLong();
+        lockRecord.tailPosition = reader.readVarLong();
+        lockRecord.localWriteCount = reader.readVarLong();
+        if (formatVersion >= ClusterVersion.V2) {
+            lockRecord.queuedBytes = reader.readVarLong();
+            lockRecord.deleteEndPosition = reader.readVarLong();
+        } else {
+            lockRecord.deleteEndPosition = lockRecord.tailPosition;
+        }
+        lockRecord.holderWrite = reader.hasRemaining() ? HolderWrite.readFrom(reader) : null;
+        lockRecord.arrivalCap = reader.hasRemaining() ? ArrivalCap.readFrom(reader) : null;
+        return lockRecord;
+    }
+
+    byte[] encode(ClusterVersion clusterVersion) {
+        var writer = new ByteWriter();
+        boolean hasQueueSummary = getQueueLength() > 0 && clusterVersion.isActive(ClusterVersion.V2);
+        if (hasQueueSummary) {
+            writer.writeLong(VERSION_MARKER);
+            writer.writeByte(ClusterVersion.V2);
+        }
+        writer.writeLong(token);
+        writer.writeVarLong(expiryNanos);
+        writer.writeVarLong(headPosition);
+        writer.writeVarLong(tailPosition);
+        writer.writeVarLong(localWriteCount);
+        if (hasQueueSummary) {
+            writer.writeVarLong(queuedBytes);
+            writer.writeVarLong(deleteEndPosition);
+        }
+        if (holderWrite != null || arrivalCap != null) {
+            Objects.requireNonNullElse(holderWrite, HolderWrite.NONE).writeTo(writer);
+        }
+        if (arrivalCap != null) {
+            arrivalCap.writeTo(writer);
+        }
+        return writer.toByteArray();
+    }
+
+    boolean isLocked() {
+        return token != NO_TOKEN;
+    }
+
+    long getQueueLength() {
+        return tailPosition - headPosition;
+    }
+
+    public long getReplicatedWriteCount() {
+        return getQueueLength() - localWriteCount;
+    }
+
+    public LockStatus toStatus(long nowNanos, boolean isLockQueued) {
+        long remainingMillis = isLocked() ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, expiryNanos - nowNanos)) : 0;
+        return new LockStatus(isLocked(), remainingMillis, localWriteCount, getReplicatedWriteCount(), isLockQueued);
+    }
+}

@@ -1,0 +1,24 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.Mutation;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.document.LocalWriter;
+import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.repair.DamageGuard;
+import java.util.function.Consumer;
+
+/**
+ * The parts of a leader through which locks land the writes that they deferred.
+ *
+ * @param mutationResolver resolves a replicated write or purge marker against the newest state
+ */
+public record LockServices(
+        LeaderState state,
+        Replies replies,
+        PartitionClock partitionClock,
+        DocumentWriter documents,
+        LocalWriter localWriter,
+        DamageGuard damageGuard,
+        Consumer<Mutation> mutationResolver) {}

@@ -1,0 +1,82 @@
+package io.twinsite.partition.proposal;
+
+import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.storage.DamagedDocumentException;
+import java.time.Duration;
+
+/** Runs a leader's long job in batches on the shard's background queue, and waits for their commit if memory is short. */
+public final class BatchTask {
+
+    private static final int MIN_PIPELINED_BATCHES = 2;
+    private static final Duration REPAIR_RETRY_INTERVAL = Duration.ofMillis(50);
+
+    private final LeaderState state;
+    private final Job job;
+    private boolean hasWork;
+    private boolean isQueued;
+    private int uncommittedBatchCount;
+
+    /** The work of a task. */
+    @FunctionalInterface
+    public interface Job {
+        /**
+         * Works while {@code queue} has budget, and returns whether work remains.
+         *
+         * @throws DamagedDocumentException only between items; the batch runs again later
+         */
+        boolean runBatch(BackgroundQueue queue);
+    }
+
+    public BatchTask(LeaderState state, Job job) {
+        this.state = state;
+        this.job = job;
+    }
+
+    /** Runs the job until it reports no more work. Does nothing more if it is already running. */
+    public void start() {
+        hasWork = true;
+        queueBatch();
+    }
+
+    private void queueBatch() {
+        if (hasWork
+                && !isQueued
+                && (uncommittedBatchCount < MIN_PIPELINED_BATCHES
+                        || state.getContext().getAdmission().hasSpareMemory())) {
+            isQueued = true;
+            state.getContext().getBackgroundQueue().addTask(this::runBatch);
+        }
+    }
+
+    private void retryAfterRepair() {
+        isQueued = true;
+        state.startTimer(REPAIR_RETRY_INTERVAL.toNanos(), () -> {
+            isQueued = false;
+            queueBatch();
+        });
+    }
+
+    private void runBatch() {
+        isQueued = false;
+        if (state.isClosed()) {
+            return;
+        }
+        // A leadership transfer completes only when the log stops growing.
+        if (!state.getLog().isTransferringLeadership()) {
+            try {
+                hasWork = job.runBatch(state.getContext().getBackgroundQueue());
+            } catch (DamagedDocumentException _) {
+                retryAfterRepair();
+                return;
+            }
+            if (hasWork) {
+                uncommittedBatchCount++;
+                state.addCommitListener(() -> {
+                    uncommittedBatchCount--;
+                    queueBatch();
+                });
+            }
+        }
+        queueBatch();
+    }
+}

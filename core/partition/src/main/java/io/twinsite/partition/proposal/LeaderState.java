@@ -1,0 +1,280 @@
+package io.twinsite.partition.proposal;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.partition.shard.TimerQueue;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.EntryCodec;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.PartitionHeader;
+import io.twinsite.partition.state.Table;
+import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.storage.CorruptionException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's newest state during one leadership: the committed state plus the effects that are not yet committed.
+ *
+ * <p>Changes accumulate in an open entry, which is proposed at the end of the turn and commits atomically.
+ */
+public final class LeaderState {
+    /** The approximate heap that an unanswered request retains besides its body. */
+    public static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+    private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+    private final AppliedState committed;
+    private final ShardContext context;
+    private final ReplicatedLog log;
+    private final ProposalQueue proposals;
+    private final Overlay overlay;
+    private final LeaderClock clock;
+    private final PartitionHeader header = new PartitionHeader();
+    private final PartitionHeader proposedHeader = new PartitionHeader();
+    private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
+    private final Runnable proposeAction = this::proposeOpenEntry;
+    private @Nullable PendingEntry openEntry;
+    private boolean isClosed;
+
+    private static final class PendingEntry {
+        final List<Effect> effects = new ArrayList<>(2);
+        final List<CommitListener> listeners = new ArrayList<>(2);
+        long sizeBytes;
+        int encodedBytes;
+    }
+
+    public LeaderState(AppliedState committed, ReplicatedLog log) {
+        this.committed = committed;
+        this.context = committed.getContext();
+        this.log = log;
+        this.proposals = new ProposalQueue(log, context.getSettings().entryFragmentBytes());
+        this.overlay = new Overlay(committed.getStorage());
+        this.clock = new LeaderClock(this, committed.getClock().getOffsetNanos());
+        header.copyFrom(committed.getHeader());
+        proposedHeader.copyFrom(header);
+        if (committed.getFragments().hasIncompleteEntry()) {
+            // The previous leader's fragments prevent log compaction until another entry follows them.
+            getOrOpenEntry();
+        }
+    }
+
+    public ShardContext getContext() {
+        return context;
+    }
+
+    public AppliedState getCommitted() {
+        return committed;
+    }
+
+    public LeaderClock getClock() {
+        return clock;
+    }
+
+    public ReplicatedLog getLog() {
+        return log;
+    }
+
+    /** Returns whether the leadership has ended. */
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public @Nullable DocumentMetadata getMetadata(Key key) {
+        return overlay.getMetadata(key);
+    }
+
+    public BodyDecoder getBodyDecoder() {
+        return committed.getBodyDecoder();
+    }
+
+    /** Returns the newest content as it is stored, which may be compressed. */
+    public Content getContent(Key key) {
+        return overlay.getContent(key);
+    }
+
+    public byte @Nullable [] getRecord(Table table, byte[] key) {
+        return overlay.getRecord(table, key);
+    }
+
+    /** Returns whether an uncommitted effect changes the record. */
+    public boolean isRecordPending(Table table, byte[] key) {
+        return overlay.isRecordPending(table, key);
+    }
+
+    public void putRecord(Table table, byte[] key, byte[] value) {
+        addEffect(new Effect.SetRecord(table.getId(), key, value));
+    }
+
+    public void deleteRecord(Table table, byte[] key) {
+        addEffect(new Effect.SetRecord(table.getId(), key, null));
+    }
+
+    /** Appends an entry that is not a client's write to the outbound stream. */
+    public void appendMutation(Mutation.Kind kind, Key key, Version version, VersionVector vector, Content content) {
+        long sequence = addValue(HeaderField.LAST_SEQUENCE, 1);
+        addEffect(new Effect.AppendMutation(
+                new Mutation(sequence, kind, key, version, vector, content, clock.stampMutation())));
+    }
+
+    public void addEffect(Effect effect) {
+        var entry = getOrOpenEntry();
+        entry.effects.add(effect);
+        chargeBytes(entry, EntryCodec.estimateSizeBytes(effect));
+        overlay.addEffect(effect);
+    }
+
+    public long getValue(HeaderField field) {
+        return header.getValue(field);
+    }
+
+    public void setValue(HeaderField field, long value) {
+        getOrOpenEntry();
+        header.setValue(field, value);
+    }
+
+    /** Changes a field without causing an entry; the next entry carries the change. */
+    public void setValueLazily(HeaderField field, long value) {
+        header.setValue(field, value);
+    }
+
+    /** Causes an entry if {@code field} has a lazy change that none has carried yet. */
+    public void logValue(HeaderField field) {
+        if (header.getValue(field) != proposedHeader.getValue(field)) {
+            getOrOpenEntry();
+        }
+    }
+
+    /** Adds {@code delta} to a field and returns the sum. */
+    public long addValue(HeaderField field, long delta) {
+        long sum = header.getValue(field) + delta;
+        setValue(field, sum);
+        return sum;
+    }
+
+    public void raiseValue(HeaderField field, long minimum) {
+        if (minimum > header.getValue(field)) {
+            setValue(field, minimum);
+        }
+    }
+
+    /** Calls {@code listener} when all changes made so far are committed, which may be at once. */
+    public void addCommitListener(CommitListener listener) {
+        var entry = openEntry != null ? openEntry : proposedEntries.peekLast();
+        if (entry == null) {
+            listener.onCommitted();
+        } else {
+            entry.listeners.add(listener);
+            chargeBytes(entry, REQUEST_OVERHEAD_BYTES);
+        }
+    }
+
+    /** Runs {@code action} after {@code delayNanos}, unless the leadership has ended by then. */
+    public TimerQueue.Timer startTimer(long delayNanos, Runnable action) {
+        return context.getTimers().startTimer(delayNanos, () -> {
+            if (!isClosed) {
+                action.run();
+            }
+        });
+    }
+
+    /** Proposes the open entry early if it is large. Call it only between operations that need not be atomic. */
+    public void limitEntrySize() {
+        if (openEntry != null && openEntry.sizeBytes >= TARGET_ENTRY_BYTES) {
+            proposeOpenEntry();
+        }
+    }
+
+    /** Signals the commit of a fragment that does not complete its entry. */
+    public void onFragmentCommitted() {
+        proposals.proposeWaitingEntries();
+    }
+
+    /** Applies the oldest proposed entry and notifies its listeners. */
+    public void commitEntry(long index, byte[] payload) {
+        var entry = proposedEntries.element();
+        if (entry.encodedBytes != payload.length) {
+            throw new IllegalStateException(
+                    "entries must commit in proposal order: index=%d, entryBytes=%d, expectedBytes=%d"
+                            .formatted(index, payload.length, entry.encodedBytes));
+        }
+        long oldLastSequence = committed.getHeader().getValue(HeaderField.LAST_SEQUENCE);
+        committed.applyEntry(index, payload, entry.effects);
+        // An entry whose application meets damage stays, so that close answers its listeners.
+        proposedEntries.remove();
+        for (var effect : entry.effects) {
+            overlay.removeEffect(effect);
+        }
+        context.getAdmission().addPendingBytes(-entry.sizeBytes);
+        if (committed.getHeader().getValue(HeaderField.LAST_SEQUENCE) != oldLastSequence) {
+            context.notifyMutationsCommitted(committed.getPartition());
+        }
+        for (var listener : entry.listeners) {
+            try {
+                listener.onCommitted();
+            } catch (CorruptionException damage) {
+                reportDamage(damage);
+            }
+        }
+    }
+
+    /** Ends this leadership with the turn. No change that is not yet proposed takes effect. */
+    public void reportDamage(CorruptionException damage) {
+        log.reportDamage(String.valueOf(damage.getMessage()));
+    }
+
+    /** Ends the leadership and abandons the uncommitted entries. */
+    public void close() {
+        isClosed = true;
+        if (openEntry != null) {
+            proposedEntries.add(openEntry);
+            openEntry = null;
+        }
+        while (!proposedEntries.isEmpty()) {
+            var entry = proposedEntries.remove();
+            context.getAdmission().addPendingBytes(-entry.sizeBytes);
+            entry.effects.forEach(overlay::removeEffect);
+            entry.listeners.forEach(CommitListener::onLeadershipLost);
+        }
+    }
+
+    private PendingEntry getOrOpenEntry() {
+        if (openEntry == null) {
+            if (isClosed) {
+                throw new IllegalStateException("leadership has ended: partition=" + committed.getPartition());
+            }
+            openEntry = new PendingEntry();
+            context.runAtFlush(proposeAction);
+        }
+        return openEntry;
+    }
+
+    private void chargeBytes(PendingEntry entry, int sizeBytes) {
+        entry.sizeBytes += sizeBytes;
+        context.getAdmission().addPendingBytes(sizeBytes);
+    }
+
+    private void proposeOpenEntry() {
+        var entry = openEntry;
+        if (entry == null) {
+            return;
+        }
+        openEntry = null;
+        var writer = context.getScratchWriter(entry.sizeBytes);
+        EntryCodec.writeEntry(
+                context.getClusterVersion().getActiveVersion(), proposedHeader, header, entry.effects, writer);
+        proposedHeader.copyFrom(header);
+        proposedEntries.add(entry);
+        entry.encodedBytes = writer.getSize();
+        proposals.addEntry(writer.toByteArray());
+    }
+}

@@ -1,0 +1,46 @@
+package io.twinsite.partition.proposal;
+
+import io.twinsite.partition.state.EntryFragments;
+import io.twinsite.raft.ReplicatedLog;
+import java.util.ArrayDeque;
+
+/**
+ * Proposes a partition's entries in order. A large entry is proposed in fragments, each after the commit of the one
+ * before, so that other partitions wait for at most one fragment on the peer connections and in the write-ahead log
+ * (journal/large-bodies.md).
+ */
+final class ProposalQueue {
+    private final ReplicatedLog log;
+    private final int fragmentBytes;
+
+    // Invariant: unless this is empty, the fragment of its first entry that ends at proposedBytes is not yet applied.
+    private final ArrayDeque<byte[]> waitingEntries = new ArrayDeque<>();
+    private int proposedBytes;
+
+    ProposalQueue(ReplicatedLog log, int fragmentBytes) {
+        this.log = log;
+        this.fragmentBytes = fragmentBytes;
+    }
+
+    void addEntry(byte[] entry) {
+        if (proposedBytes > 0 || !proposeNextPayload(entry)) {
+            waitingEntries.add(entry);
+        }
+    }
+
+    /** Continues after the commit of a fragment that did not complete its entry. */
+    void proposeWaitingEntries() {
+        while (!waitingEntries.isEmpty() && proposeNextPayload(waitingEntries.element())) {
+            waitingEntries.remove();
+        }
+    }
+
+    /** Returns whether all of {@code entry} is now proposed. */
+    private boolean proposeNextPayload(byte[] entry) {
+        int offset = proposedBytes;
+        int length = Math.min(fragmentBytes, entry.length - offset);
+        log.propose(length == entry.length ? entry : EntryFragments.encodeFragment(entry, offset, length));
+        proposedBytes = offset + length == entry.length ? 0 : offset + length;
+        return proposedBytes == 0;
+    }
+}

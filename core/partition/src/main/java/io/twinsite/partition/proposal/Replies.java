@@ -1,0 +1,98 @@
+package io.twinsite.partition.proposal;
+
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.raft.ReadIndexCallback;
+import java.util.function.Consumer;
+
+/** Holds each reply until the state that it depends on is committed and the leadership is confirmed. */
+public final class Replies {
+    public static final Failure NOT_LEADER = new Failure(ErrorCode.NOT_LEADER, "this node does not lead the partition");
+    public static final Failure AMBIGUOUS =
+            new Failure(ErrorCode.AMBIGUOUS, "the partition's leader changed; the request may or may not take effect");
+
+    private final LeaderState state;
+
+    private record CommitReply(Consumer<Response> callback, Response response) implements CommitListener {
+        @Override
+        public void onCommitted() {
+            callback.accept(response);
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            callback.accept(AMBIGUOUS);
+        }
+    }
+
+    /** A reply that waits for two events in either order: the commit of the state it read, and a read-index. */
+    private static final class ConfirmedReply implements CommitListener {
+        private final Consumer<Response> callback;
+        private Response response;
+        private int remainingEventCount = 2;
+
+        ConfirmedReply(Consumer<Response> callback, Response response) {
+            this.callback = callback;
+            this.response = response;
+        }
+
+        void completeEvent(boolean isSuccessful) {
+            if (!isSuccessful) {
+                response = NOT_LEADER;
+            }
+            if (--remainingEventCount == 0) {
+                callback.accept(response);
+            }
+        }
+
+        @Override
+        public void onCommitted() {
+            completeEvent(true);
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            completeEvent(false);
+        }
+    }
+
+    public Replies(LeaderState state) {
+        this.state = state;
+    }
+
+    /** Answers a request that was evaluated on arrival. A failure appended nothing, so it needs a read-index. */
+    public void sendResult(Consumer<Response> callback, Response response) {
+        if (response instanceof Failure) {
+            var reply = new ConfirmedReply(callback, response);
+            state.addCommitListener(reply);
+            confirmLeadership(reply::completeEvent);
+        } else {
+            var admission = state.getContext().getAdmission();
+            admission.addActiveRequests(1);
+            sendAfterCommit(
+                    outcome -> {
+                        admission.addActiveRequests(-1);
+                        callback.accept(outcome);
+                    },
+                    response);
+        }
+    }
+
+    /** Answers a request whose effects are in the open entry. */
+    public void sendAfterCommit(Consumer<Response> callback, Response response) {
+        state.addCommitListener(new CommitReply(callback, response));
+    }
+
+    /** Requests a read-index, and charges the wait to the shard's memory budget. */
+    public void confirmLeadership(ReadIndexCallback callback) {
+        var admission = state.getContext().getAdmission();
+        admission.addActiveRequests(1);
+        admission.addPendingBytes(LeaderState.REQUEST_OVERHEAD_BYTES);
+        state.getLog().requestReadIndex(isConfirmed -> {
+            admission.addActiveRequests(-1);
+            admission.addPendingBytes(-LeaderState.REQUEST_OVERHEAD_BYTES);
+            callback.onReadIndex(isConfirmed && !state.isClosed());
+        });
+    }
+}

@@ -1,0 +1,114 @@
+package io.twinsite.partition.recovery;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+
+/**
+ * Finds the versions that a peer which went backward replaces without having seen them, and streams them to that peer.
+ * The peer records them, because only it knows where its history ends and which of them it has already recorded.
+ *
+ * <p>A write's vector covers every earlier version of its own site, even a forgotten one. So the versions that arrive
+ * under the peer's new stream ID are listed in a table until the merge ends, and any other may be forgotten.
+ */
+public final class DisplacedVersions {
+    private static final int ROWS_PER_BATCH = 128;
+    private static final byte[] FIRST_KEY = {};
+
+    private final LeaderState state;
+    private final MergeState merge;
+    private byte[] removalCursor = FIRST_KEY;
+
+    public DisplacedVersions(LeaderState state, MergeState merge) {
+        this.state = state;
+        this.merge = merge;
+    }
+
+    /** Lists an arriving write if its site made it before it had applied this site's documents. */
+    public void registerArrival(Mutation entry) {
+        if (merge.isPeerIncomplete() && entry.kind().isWrite() && isFormatActive()) {
+            putRow(entry.key(), entry.version());
+        }
+    }
+
+    /** Returns whether {@link #registerArrival} listed {@code write}, which may have waited in a queue since. */
+    public boolean isFromIncompletePeer(Mutation write) {
+        return merge.isMerging()
+                && state.getRecord(Table.MERGE_VERSIONS, encodeRowKey(write.key(), write.version())) != null;
+    }
+
+    /** Streams {@code current}, which {@code survivor} is about to replace, unless the peer is known to hold it. */
+    public void sendIfUnseen(Mutation survivor, DocumentMetadata current) {
+        Key key = survivor.key();
+        Version version = current.version();
+        boolean isSeen = version.equals(Version.NONE)
+                || (version.site() != survivor.version().site()
+                        && survivor.vector().coversVersion(version))
+                || isKnownToPeer(key, version);
+        if (!isSeen) {
+            sendVersion(key, version, current.vector(), current.deleted(), state.getContent(key));
+        }
+    }
+
+    /** Streams a dropped document of the peer's scan back to it, unless its write has had a verdict here. */
+    void sendBack(Mutation entry) {
+        if (!isKnownToPeer(entry.key(), entry.version())) {
+            sendVersion(
+                    entry.key(), entry.version(), entry.vector(), entry.kind().isTombstone(), entry.content());
+        }
+    }
+
+    /** Removes a batch of the committed rows, and returns whether more may follow. */
+    boolean removeRows(BackgroundQueue queue) {
+        var rows = state.getCommitted()
+                .getTable(Table.MERGE_VERSIONS)
+                .scanRecords(removalCursor, null, ROWS_PER_BATCH, Integer.MAX_VALUE);
+        for (var row : rows) {
+            state.deleteRecord(Table.MERGE_VERSIONS, row.key());
+            queue.consumeBudget(row.key().length);
+        }
+        removalCursor = rows.isEmpty() ? FIRST_KEY : rows.getLast().getSuccessorKey();
+        return !rows.isEmpty();
+    }
+
+    private void sendVersion(Key key, Version version, VersionVector vector, boolean isDeleted, Content content) {
+        if (isFormatActive()) {
+            var kind = isDeleted ? Mutation.Kind.DISPLACED_TOMBSTONE : Mutation.Kind.DISPLACED_DOCUMENT;
+            state.appendMutation(kind, key, version, vector, content);
+            putRow(key, version);
+        }
+    }
+
+    // A row of an earlier stream does not count: the peer has gone backward again since.
+    private boolean isKnownToPeer(Key key, Version version) {
+        byte[] value = state.getRecord(Table.MERGE_VERSIONS, encodeRowKey(key, version));
+        return value != null && new ByteReader(value).readLong() == state.getValue(HeaderField.INBOUND_STREAM_ID);
+    }
+
+    private void putRow(Key key, Version version) {
+        var value = new ByteWriter();
+        value.writeLong(state.getValue(HeaderField.INBOUND_STREAM_ID));
+        state.putRecord(Table.MERGE_VERSIONS, encodeRowKey(key, version), value.toByteArray());
+    }
+
+    private boolean isFormatActive() {
+        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+    }
+
+    private static byte[] encodeRowKey(Key key, Version version) {
+        var writer = new ByteWriter();
+        key.writeTo(writer);
+        version.writeTo(writer);
+        return writer.toByteArray();
+    }
+}

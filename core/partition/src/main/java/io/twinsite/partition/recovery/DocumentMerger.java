@@ -1,0 +1,115 @@
+package io.twinsite.partition.recovery;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.RecoveryState;
+import io.twinsite.partition.conflict.VerdictFloors;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.HeaderField;
+
+/** Combines a document from the other site's scan with the local one. */
+public final class DocumentMerger {
+    private final LeaderState state;
+    private final MergeState merge;
+    private final DocumentWriter documents;
+    private final VersionWriter versionWriter;
+    private final DisplacedVersions displacedVersions;
+
+    /** Stores the version and content of an inbound entry. */
+    @FunctionalInterface
+    public interface VersionWriter {
+        void storeVersion(Mutation entry, DocumentMetadata current, VersionVector vector);
+    }
+
+    public DocumentMerger(LeaderState state, MergeState merge, DocumentWriter documents, VersionWriter versionWriter) {
+        this.state = state;
+        this.merge = merge;
+        this.documents = documents;
+        this.versionWriter = versionWriter;
+        this.displacedVersions = new DisplacedVersions(state, merge);
+    }
+
+    /** Keeps the higher version and the entry-wise maximum of the vectors. */
+    public void mergeDocument(Mutation entry, DocumentMetadata current) {
+        if (!merge.isMerging() || merge.getReceiveStep() == MergeStep.WAITING) {
+            // The entry belongs to an abandoned scan, and a complete one follows.
+            return;
+        }
+        raiseVerdictFloor(entry);
+        if (wasPurged(entry, current)) {
+            if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
+                // The entry predates an earlier recovery of this side, which may have lost it instead of deleting it.
+                displacedVersions.sendBack(entry);
+            }
+            state.appendMutation(Mutation.Kind.PURGE, entry.key(), entry.version(), entry.vector(), Content.EMPTY);
+            return;
+        }
+        var vector = new VersionVector(
+                Math.max(current.vector().east(), entry.vector().east()),
+                Math.max(current.vector().west(), entry.vector().west()));
+        if (entry.version().isNewerThan(current.version()) || isReissuedVersion(entry, current)) {
+            if (merge.isPeerStreamReplaced() && entry.version().isNewerThan(current.version())) {
+                displacedVersions.sendIfUnseen(entry, current);
+            }
+            versionWriter.storeVersion(entry, current, vector);
+        } else if (!vector.equals(current.vector())) {
+            documents.writeVector(entry.key(), current, vector);
+        }
+    }
+
+    /** Applies an entry during a rebuild. The sender has resolved every local write, so the entry is its whole state. */
+    public void copyDocument(Mutation entry, DocumentMetadata current) {
+        raiseVerdictFloor(entry);
+        if (entry.kind() == Mutation.Kind.PURGE) {
+            state.raiseValue(HeaderField.PURGE_FLOOR, entry.version().timestamp());
+            if (!current.version().equals(Version.NONE)) {
+                documents.removeTombstone(entry.key(), current);
+            }
+        } else if (!entry.kind().isBodyOmitted()) {
+            versionWriter.storeVersion(entry, current, entry.vector());
+        }
+    }
+
+    /**
+     * Returns whether {@code write} may be the replay of a write whose document was since deleted and purged. Replays land
+     * before this side's scan begins, and so before the peer's scan, whose entry for the key then removes it there.
+     */
+    public boolean mayRevivePurgedDocument(Mutation write, DocumentMetadata current) {
+        return wasPurged(write, current)
+                && (merge.getSendStep() == MergeStep.WAITING || merge.getSendStep() == MergeStep.DRAINING);
+    }
+
+    /** Returns whether {@code entry} holds exactly the document's present version and content. */
+    public boolean isIdentical(Mutation entry, DocumentMetadata current) {
+        return entry.version().equals(current.version())
+                && entry.kind().isTombstone() == current.deleted()
+                && state.getBodyDecoder().isSameContent(entry.content(), state.getContent(entry.key()));
+    }
+
+    // The lost history may have held the conflict record of any write that the vector covers, even one from the future.
+    private void raiseVerdictFloor(Mutation entry) {
+        if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
+            var peer = state.getContext().getSite().getPeer();
+            VerdictFloors.raiseFloor(
+                    state, entry.key(), new Version(entry.vector().getEntry(peer), peer));
+        }
+    }
+
+    // A side that did not go backward has seen every version that the other holds, so only a purge explains an absence.
+    private boolean wasPurged(Mutation entry, DocumentMetadata current) {
+        return merge.isIntactSide()
+                && current.version().equals(Version.NONE)
+                && entry.version().timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
+    }
+
+    // A site that forgot a write can give its version to another. The other site keeps the first, and logs the second.
+    private boolean isReissuedVersion(Mutation entry, DocumentMetadata current) {
+        return entry.version().equals(current.version())
+                && entry.version().site() == state.getContext().getSite()
+                && !isIdentical(entry, current);
+    }
+}

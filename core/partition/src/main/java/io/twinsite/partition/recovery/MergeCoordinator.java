@@ -1,0 +1,298 @@
+package io.twinsite.partition.recovery;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.partition.api.RecoveryState;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.lock.LockManager;
+import io.twinsite.partition.proposal.BatchTask;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.HeaderField;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs one side of a full-state merge, whose entries travel in the ordinary streams.
+ *
+ * <p>The side that went backward sends a request. The other side answers with begin, its documents, and end. That begin
+ * makes the first side send the same, and each confirms the other's end. So each scan starts after the other side's last
+ * purge marker, and until the confirmation documents only grow in version and vector, which makes one exchange enough.
+ * A change of either stream ID starts the exchange again.
+ */
+public final class MergeCoordinator {
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** The scan pauses at this log size, so it needs little disk and local writes wait behind little of it. */
+    private static final long MAX_LOG_BYTES = 512 << 10;
+
+    private final LeaderState state;
+    private final MergeState merge;
+    private final StreamIdentity identity;
+    private final DocumentWriter documents;
+    private final LockManager locks;
+    private final DocumentScan scan;
+    private final DisplacedVersions displacedVersions;
+    private final BatchTask task;
+    private Barrier barrier;
+    private boolean isPollScheduled;
+
+    public MergeCoordinator(
+            LeaderState state, MergeState merge, StreamIdentity identity, DocumentWriter documents, LockManager locks) {
+        this.state = state;
+        this.merge = merge;
+        this.identity = identity;
+        this.documents = documents;
+        this.locks = locks;
+        this.scan = new DocumentScan(state);
+        this.displacedVersions = new DisplacedVersions(state, merge);
+        this.task = new BatchTask(state, this::runBatch);
+        this.barrier = new Barrier(state, () -> true);
+        if (merge.isMerging()) {
+            continueAfterDrain();
+        }
+    }
+
+    /** Takes a stream ID above {@code knownStreamId} and starts a merge. A partition that lost everything is rebuilt. */
+    public void startRecovery(long knownStreamId) {
+        setVersion2Value(HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
+        boolean isEmpty = FirstHandshake.isAwaited(state)
+                || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0 && !merge.isMerging());
+        requestMerge(
+                knownStreamId,
+                isEmpty || merge.isRebuilding() ? RecoveryState.REBUILDING : RecoveryState.RECOVERING,
+                isEmpty || FirstHandshake.isAwaitingCopy(state::getValue));
+    }
+
+    /** Makes the partition a copy of the other site's. Returns false, and does nothing, during another kind of merge. */
+    public boolean startRebuild() {
+        if (!merge.isMerging()) {
+            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.REBUILDING, FirstHandshake.isAwaited(state));
+        }
+        return merge.isRebuilding();
+    }
+
+    /** Turns the rebuild of a partition that started empty into a merge, during which it can serve. */
+    public void abandonFirstCopy() {
+        if (FirstHandshake.isAwaitingCopy(state::getValue)) {
+            requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.RECOVERING, false);
+        }
+    }
+
+    /** Restarts the merge, or joins one, because the other side has a new stream ID. */
+    public void onPeerStreamReplaced() {
+        boolean isIntactSide = !merge.isMerging() || merge.isIntactSide();
+        merge.markPeerStreamReplaced(isIntactSide);
+        if (isIntactSide) {
+            merge.setRecoveryState(RecoveryState.ASSISTING);
+            resetSteps();
+            return;
+        }
+        abandonRebuild();
+        resetSteps();
+        scheduleRequest();
+    }
+
+    public void handleControl(Mutation entry) {
+        var control = MergeControl.decode(entry);
+        if (control.senderStreamId() != state.getValue(HeaderField.INBOUND_STREAM_ID)
+                || control.receiverStreamId() != state.getValue(HeaderField.OUTBOUND_STREAM_ID)) {
+            return;
+        }
+        switch (control.step()) {
+            case MergeControl.REQUEST, MergeControl.MUTUAL_REQUEST ->
+                handleRequest(control.step() == MergeControl.MUTUAL_REQUEST);
+            case MergeControl.BEGIN -> handleBegin();
+            case MergeControl.END -> handleEnd(control.purgeFloor());
+            case MergeControl.APPLIED -> handleApplied();
+            default -> throw new MalformedDataException("unknown merge control: step=" + control.step());
+        }
+    }
+
+    private void handleRequest(boolean isMutual) {
+        abandonRebuild();
+        if (isMutual && merge.hasRecoveryState(RecoveryState.ASSISTING)) {
+            merge.setRecoveryState(RecoveryState.RECOVERING);
+        }
+        startSending();
+    }
+
+    private void handleBegin() {
+        if (merge.getReceiveStep() == MergeStep.WAITING) {
+            merge.setReceiveStep(MergeStep.TRANSFERRING);
+            state.setValue(HeaderField.COPY_START_CHANGE, state.getValue(HeaderField.CHANGE_SEQUENCE));
+            startSending();
+        }
+    }
+
+    private void handleEnd(long purgeFloor) {
+        if (merge.getReceiveStep() == MergeStep.TRANSFERRING) {
+            merge.setReceiveStep(MergeStep.DRAINING);
+            state.raiseValue(HeaderField.PURGE_FLOOR, purgeFloor);
+            continueAfterDrain();
+        }
+    }
+
+    private void handleApplied() {
+        if (merge.getSendStep() == MergeStep.SENT) {
+            merge.setSendStep(MergeStep.DONE);
+            // The other side's queued writes may still displace versions.
+            continueAfterDrain();
+        }
+    }
+
+    // The other side is incomplete too, so no document here may be overwritten without a comparison.
+    private void abandonRebuild() {
+        if (merge.isRebuilding() && state.getValue(HeaderField.CHANGE_SEQUENCE) > 0) {
+            merge.setRecoveryState(RecoveryState.RECOVERING);
+        }
+    }
+
+    private void requestMerge(long knownStreamId, RecoveryState recoveryState, boolean hasStartedEmpty) {
+        long earlierTimestamp = merge.isMerging() && !merge.isIntactSide()
+                ? state.getValue(HeaderField.RETAINED_TIMESTAMP)
+                : Long.MAX_VALUE;
+        setVersion2Value(
+                HeaderField.RETAINED_TIMESTAMP,
+                Math.min(earlierTimestamp, identity.computeRetainedTimestamp(knownStreamId)));
+        if (merge.isPeerStreamReplaced()) {
+            merge.markPeerStreamReplaced(false);
+        }
+        identity.replaceStream(knownStreamId, hasStartedEmpty);
+        raiseVerdictFloors();
+        state.getContext().countEvent(StoreCounter.STREAMS_REPLACED);
+        merge.setRecoveryState(recoveryState);
+        resetSteps();
+        scheduleRequest();
+    }
+
+    // The lost history may have held writes and conflict records, which the merged vectors would report as applied.
+    private void raiseVerdictFloors() {
+        var context = state.getContext();
+        long timestamp =
+                context.getWallNanos() + context.getSettings().clockSkewBound().toNanos();
+        state.raiseValue(HeaderField.INBOUND_VERDICT_FLOOR, timestamp);
+        state.raiseValue(HeaderField.LOCAL_VERDICT_FLOOR, timestamp);
+    }
+
+    private void setVersion2Value(HeaderField field, long value) {
+        state.setValue(field, state.getContext().getClusterVersion().isActive(ClusterVersion.V2) ? value : 0);
+    }
+
+    private void resetSteps() {
+        merge.setSendStep(MergeStep.WAITING);
+        merge.setReceiveStep(MergeStep.WAITING);
+    }
+
+    // The request follows the deferred local writes, so the other side has them before a rebuild copies its documents.
+    private void scheduleRequest() {
+        state.setValue(HeaderField.MERGE_REQUEST_PENDING, 1);
+        continueAfterDrain();
+    }
+
+    private void startSending() {
+        if (merge.getSendStep() == MergeStep.WAITING) {
+            merge.setSendStep(MergeStep.DRAINING);
+            continueAfterDrain();
+        }
+    }
+
+    private void continueAfterDrain() {
+        barrier = new Barrier(state, locks.watchQueuedEntries());
+        task.start();
+    }
+
+    // A write that waited behind a lock until the copy began would get no verdict. A rebuild grants no new lock.
+    private boolean isRebuildBlockedByLocks() {
+        return merge.isRebuilding()
+                && state.getValue(HeaderField.MERGE_REQUEST_PENDING) != 0
+                && state.getValue(HeaderField.LOCK_COUNT) + state.getValue(HeaderField.DEFERRED_COUNT) > 0;
+    }
+
+    private boolean runBatch(BackgroundQueue queue) {
+        if (!barrier.pollPassed() || isRebuildBlockedByLocks()) {
+            schedulePoll();
+            return false;
+        }
+        if (state.getValue(HeaderField.MERGE_REQUEST_PENDING) != 0) {
+            state.setValue(HeaderField.MERGE_REQUEST_PENDING, 0);
+            boolean isMutual = merge.isPeerStreamReplaced();
+            MergeControl.appendStep(state, isMutual ? MergeControl.MUTUAL_REQUEST : MergeControl.REQUEST);
+        }
+        if (merge.getReceiveStep() == MergeStep.DRAINING) {
+            MergeControl.appendStep(state, MergeControl.APPLIED);
+            merge.setReceiveStep(MergeStep.DONE);
+        }
+        if (merge.getSendStep() == MergeStep.DRAINING) {
+            MergeControl.appendStep(state, MergeControl.BEGIN);
+            scan.restart();
+            merge.setSendStep(MergeStep.TRANSFERRING);
+            // The scan finds only committed keys, and must find every key whose write precedes begin in the stream.
+            barrier = new Barrier(state, () -> true);
+            return true;
+        }
+        if (merge.getSendStep() == MergeStep.TRANSFERRING) {
+            return sendPage(queue);
+        }
+        return merge.isMerging()
+                && merge.getSendStep() == MergeStep.DONE
+                && merge.getReceiveStep() == MergeStep.DONE
+                && finishMerge(queue);
+    }
+
+    private boolean sendPage(BackgroundQueue queue) {
+        if (state.getCommitted().getStorage().getMutationLog().getSizeBytes() >= MAX_LOG_BYTES) {
+            state.logValue(HeaderField.TRIMMED_SEQUENCE);
+            schedulePoll();
+            return false;
+        }
+        if (merge.isRebuilding() || !scan.visitPage(queue, this::sendDocument)) {
+            MergeControl.appendStep(state, MergeControl.END);
+            merge.setSendStep(MergeStep.SENT);
+        }
+        return true;
+    }
+
+    private void sendDocument(Key key, DocumentMetadata metadata) {
+        var kind = metadata.deleted() ? Mutation.Kind.MERGE_TOMBSTONE : Mutation.Kind.MERGE_DOCUMENT;
+        state.appendMutation(kind, key, metadata.version(), metadata.vector(), state.getContent(key));
+    }
+
+    /** Ends the merge, after a rebuild has removed what the other side did not send. Returns whether work remains. */
+    private boolean finishMerge(BackgroundQueue queue) {
+        if (merge.isPeerStreamReplaced() && displacedVersions.removeRows(queue)) {
+            return true;
+        }
+        long copyStart = state.getValue(HeaderField.COPY_START_CHANGE);
+        boolean hasMore = merge.isRebuilding()
+                && copyStart > 0
+                && scan.visitPage(queue, (key, metadata) -> {
+                    if (metadata.changeSequence() <= copyStart) {
+                        documents.removeDocument(key, metadata);
+                    }
+                });
+        if (!hasMore) {
+            if (FirstHandshake.isAwaitingCopy(state::getValue)) {
+                // A node that started empty may have learned the cluster version only after the merge began.
+                setVersion2Value(
+                        HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
+            }
+            merge.setRecoveryState(RecoveryState.NONE);
+            state.setValue(HeaderField.PEER_STREAM_REPLACED, 0);
+        }
+        return hasMore;
+    }
+
+    private void schedulePoll() {
+        if (!isPollScheduled) {
+            isPollScheduled = true;
+            state.startTimer(POLL_INTERVAL_NANOS, () -> {
+                isPollScheduled = false;
+                task.start();
+            });
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.twinsite.partition.recovery;
+
+import io.twinsite.partition.api.RecoveryState;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.HeaderField;
+
+/** Reads and changes the replicated progress of a partition's full-state merge. */
+public final class MergeState {
+    /** The values of {@link HeaderField#PEER_STREAM_REPLACED} besides 0. */
+    private static final long PEER_REPLACED = 1;
+
+    private static final long ONLY_PEER_REPLACED = 2;
+
+    private final LeaderState state;
+
+    public MergeState(LeaderState state) {
+        this.state = state;
+    }
+
+    /** Returns whether a merge is in progress. Neither side purges tombstones during one. */
+    public boolean isMerging() {
+        return !hasRecoveryState(RecoveryState.NONE);
+    }
+
+    public boolean isRebuilding() {
+        return hasRecoveryState(RecoveryState.REBUILDING);
+    }
+
+    /** Returns whether inbound entries replace local documents without a comparison. */
+    public boolean isCopying() {
+        return isRebuilding() && getReceiveStep() != MergeStep.WAITING;
+    }
+
+    /** Returns whether this side went backward and still merges. Purge markers can follow the other site's documents. */
+    boolean isIncomplete() {
+        return isMerging() && !isIntactSide();
+    }
+
+    /** Returns whether the other site went backward and has not confirmed this side's documents yet. */
+    boolean isPeerIncomplete() {
+        return isPeerStreamReplaced() && getSendStep() != MergeStep.DONE;
+    }
+
+    /** Returns whether this side has not gone backward since its last complete merge. */
+    boolean isIntactSide() {
+        return hasRecoveryState(RecoveryState.ASSISTING)
+                || state.getValue(HeaderField.PEER_STREAM_REPLACED) == ONLY_PEER_REPLACED;
+    }
+
+    boolean isPeerStreamReplaced() {
+        return state.getValue(HeaderField.PEER_STREAM_REPLACED) != 0;
+    }
+
+    void markPeerStreamReplaced(boolean isIntactSide) {
+        state.setValue(HeaderField.PEER_STREAM_REPLACED, isIntactSide ? ONLY_PEER_REPLACED : PEER_REPLACED);
+    }
+
+    boolean hasRecoveryState(RecoveryState recoveryState) {
+        return state.getValue(HeaderField.RECOVERY_STATE) == recoveryState.getCode();
+    }
+
+    void setRecoveryState(RecoveryState recoveryState) {
+        state.setValue(HeaderField.RECOVERY_STATE, recoveryState.getCode());
+    }
+
+    long getSendStep() {
+        return state.getValue(HeaderField.MERGE_SEND_STEP);
+    }
+
+    void setSendStep(long step) {
+        state.setValue(HeaderField.MERGE_SEND_STEP, step);
+    }
+
+    long getReceiveStep() {
+        return state.getValue(HeaderField.MERGE_RECEIVE_STEP);
+    }
+
+    void setReceiveStep(long step) {
+        state.setValue(HeaderField.MERGE_RECEIVE_STEP, step);
+    }
+}

@@ -1,0 +1,145 @@
+package io.twinsite.partition.recovery;
+
+import static io.twinsite.model.StreamOffer.getGeneration;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.HeaderField;
+
+/**
+ * Identifies the history of a partition's outbound stream.
+ *
+ * <p>Each leadership is a branch, and the target stores the branch that sent its checkpoint. Restored disks always get
+ * a new leader, so the last logged branch ends exactly where the copy was taken. A target that is beyond that end, or
+ * on a later branch, holds mutations that this side has lost, however much this side has written since.
+ *
+ * <p>Stream and branch IDs hold a generation in their high half and random bits in their low half.
+ */
+public final class StreamIdentity {
+    /** The value of {@link HeaderField#BRANCH_LIMIT} while the logged branch's leader may still append. */
+    private static final long NO_LIMIT = 0;
+
+    /** Set in the ID of a stream that replaces another because the partition started empty, and clear in any other. */
+    private static final long STARTED_EMPTY_FLAG = 1;
+
+    private final LeaderState state;
+    private final long branchId;
+
+    /** Must be created before the leadership's first write. */
+    public StreamIdentity(LeaderState state) {
+        this.state = state;
+        this.branchId = createIdAfter(state.getValue(HeaderField.BRANCH_ID));
+        if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
+            state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
+            // A queued write lands with its arrival time, so with a queue the previous, lower value stays.
+            if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
+                    && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+                state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, getPastTimestamp(HeaderField.HYBRID_CLOCK));
+            }
+        }
+    }
+
+    static boolean hasStartedEmpty(long streamId) {
+        return (streamId & STARTED_EMPTY_FLAG) != 0;
+    }
+
+    /** Returns the committed stream ID. */
+    public long getStreamId() {
+        return state.getCommitted().getHeader().getValue(HeaderField.OUTBOUND_STREAM_ID);
+    }
+
+    public StreamOffer getOffer() {
+        boolean needsReverseSequence =
+                getStreamId() == StreamOffer.INITIAL_STREAM_ID && FirstHandshake.isAwaited(state);
+        return new StreamOffer(
+                getStreamId(),
+                state.getValue(HeaderField.VERIFIED_STREAM_ID),
+                branchId,
+                needsReverseSequence
+                        ? StreamOffer.REVERSE_SEQUENCE_REQUEST
+                        : state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
+                state.getValue(HeaderField.TRIMMED_SEQUENCE));
+    }
+
+    /** Returns whether {@code position}, or a forced recovery of the Raft group, shows that this side went backward. */
+    public boolean hasRegressed(StreamPosition position) {
+        long streamId = state.getValue(HeaderField.OUTBOUND_STREAM_ID);
+        if (position.streamId() != streamId) {
+            return position.streamId() > streamId;
+        }
+        long loggedBranchId = state.getValue(HeaderField.BRANCH_ID);
+        // A branch is logged only after the target was found in this history, so every older branch belongs to it.
+        boolean isKnownBranch = position.branchId() == loggedBranchId
+                || getGeneration(position.branchId()) < getGeneration(loggedBranchId);
+        return !isKnownBranch
+                || position.checkpoint() > getLoggedBranchEnd()
+                || state.getLog().getRecoveryEpoch() != state.getValue(HeaderField.RECOVERY_EPOCH);
+    }
+
+    /** Returns whether this leadership has found the target's position in the present stream's history. */
+    public boolean isTargetVerified() {
+        return state.getValue(HeaderField.BRANCH_ID) == branchId
+                && state.getValue(HeaderField.VERIFIED_STREAM_ID) == state.getValue(HeaderField.OUTBOUND_STREAM_ID);
+    }
+
+    /** Logs this leadership's branch. It must be committed before the leadership sends a mutation. */
+    public void logBranch() {
+        state.raiseValue(HeaderField.VERIFIED_STREAM_ID, state.getValue(HeaderField.OUTBOUND_STREAM_ID));
+        if (state.getValue(HeaderField.BRANCH_ID) != branchId) {
+            state.setValue(HeaderField.BRANCH_ID, branchId);
+            state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
+        }
+    }
+
+    /**
+     * Logs a first branch that has sent nothing, in place of the {@link FirstHandshake}. A target that has received
+     * anything is on another branch, so the loss is still detected when the link returns.
+     */
+    public void logEmptyBranch() {
+        if (state.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
+            state.setValue(HeaderField.BRANCH_ID, branchId ^ 1);
+        }
+    }
+
+    /** Returns a timestamp up to which this history holds every write that this site has sent. */
+    long computeRetainedTimestamp(long knownStreamId) {
+        if (knownStreamId > state.getValue(HeaderField.OUTBOUND_STREAM_ID)) {
+            // The forgotten stream may have started from an older copy than this one.
+            return 0;
+        }
+        return isTargetVerified()
+                ? state.getValue(HeaderField.HYBRID_CLOCK)
+                : getPastTimestamp(HeaderField.BRANCH_END_TIMESTAMP);
+    }
+
+    /**
+     * Returns the timestamp in {@code field}, or 0 if it is ahead of the wall clock. A forgotten history may have lowered
+     * the hybrid clock from such a timestamp, to a value that this side cannot know.
+     */
+    private long getPastTimestamp(HeaderField field) {
+        long timestamp = state.getValue(field);
+        return timestamp <= state.getContext().getWallNanos() ? timestamp : 0;
+    }
+
+    /** Takes a stream ID above both the present one and {@code knownStreamId}, which fences them at the target. */
+    void replaceStream(long knownStreamId, boolean hasStartedEmpty) {
+        long highestId = Math.max(knownStreamId, state.getValue(HeaderField.OUTBOUND_STREAM_ID));
+        long streamId = createIdAfter(highestId) & ~STARTED_EMPTY_FLAG;
+        state.setValue(HeaderField.OUTBOUND_STREAM_ID, hasStartedEmpty ? streamId | STARTED_EMPTY_FLAG : streamId);
+        state.setValue(HeaderField.STREAM_START, getLoggedBranchEnd());
+        state.setValue(HeaderField.RECOVERY_EPOCH, state.getLog().getRecoveryEpoch());
+    }
+
+    /** Returns the highest sequence that this history can have sent. */
+    private long getLoggedBranchEnd() {
+        long limit = state.getValue(HeaderField.BRANCH_LIMIT);
+        return limit == NO_LIMIT ? state.getValue(HeaderField.LAST_SEQUENCE) : limit - 1;
+    }
+
+    private long createIdAfter(long id) {
+        return ((getGeneration(id) + 1) << Integer.SIZE)
+                | Integer.toUnsignedLong(state.getContext().getRandom().nextInt());
+    }
+}

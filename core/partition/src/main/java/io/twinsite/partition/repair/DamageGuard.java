@@ -1,0 +1,176 @@
+package io.twinsite.partition.repair;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.recovery.MergeState;
+import io.twinsite.partition.state.Effect;
+import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.ScanOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a leader's work on a damaged document waiting for its repair, while other documents are served. */
+public final class DamageGuard {
+    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+
+    private final LeaderState state;
+    private final DocumentWriter documents;
+    private final MergeState merge;
+    private final PartitionClock clock;
+    private final ReplicaRecords records;
+    private final BiConsumer<Request, Consumer<Response>> submitter;
+    private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
+
+    private record Waiter(Request request, Consumer<Response> callback) {}
+
+    /** {@code submitter} executes a request again once its document is repaired. */
+    public DamageGuard(
+            LeaderState state,
+            DocumentWriter documents,
+            MergeState merge,
+            PartitionClock clock,
+            ReplicaRecords records,
+            BiConsumer<Request, Consumer<Response>> submitter) {
+        this.state = state;
+        this.documents = documents;
+        this.merge = merge;
+        this.clock = clock;
+        this.records = records;
+        this.submitter = submitter;
+        records.setOutcomeListener(position -> releaseWaiters(position, submitter));
+    }
+
+    /** Takes a request that met damage before it had any effect. */
+    public void holdRequest(Request request, Consumer<Response> callback) {
+        long position = ScanOrder.getPosition(request.key());
+        if (records.isLost(position)) {
+            if (replacesDocument(request) && !records.hasPossibleCopy(position)) {
+                replaceLostMetadata(request.key());
+                submitter.accept(request, callback);
+            } else {
+                callback.accept(createFailure(request.key()));
+            }
+            return;
+        }
+        var waiters = waitersByPosition.computeIfAbsent(position, _ -> new ArrayList<>());
+        waiters.add(new Waiter(request, callback));
+        state.getContext().getAdmission().addActiveRequests(1);
+        if (waiters.size() == 1) {
+            state.startTimer(MAX_WAIT.toNanos(), () -> {
+                if (waiters.equals(waitersByPosition.get(position))) {
+                    releaseWaiters(position, (waiting, reply) -> reply.accept(createFailure(waiting.key())));
+                }
+            });
+            records.requestRepair(position);
+        }
+    }
+
+    /** Deletes the document if it is lost. */
+    public void acceptLoss(Key key, Consumer<Response> callback) {
+        if (isLost(key) && isDamaged(key)) {
+            if (findResolvableMetadata(key) == null) {
+                replaceLostMetadata(key);
+            }
+            submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
+        } else {
+            callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));
+        }
+    }
+
+    /** Returns the answer to a request that cannot wait for the repair of {@code key}. */
+    public Response.Failure createFailure(Key key) {
+        records.nameKey(key);
+        return isLost(key)
+                ? new Response.Failure(
+                        ErrorCode.DATA_LOST, "the document is damaged, and no intact copy is reachable: key=" + key)
+                : new Response.Failure(ErrorCode.OVERLOADED, "the document is being repaired; retry later: key=" + key);
+    }
+
+    public boolean isLost(Key key) {
+        return records.isLost(ScanOrder.getPosition(key));
+    }
+
+    /** Returns the metadata against which to resolve the other site's mutation, or null if that must be deferred. */
+    public @Nullable DocumentMetadata findResolvableMetadata(Key key) {
+        try {
+            if (merge.isMerging()) {
+                var _ = state.getContent(key);
+            }
+            return documents.getMetadata(key);
+        } catch (DamagedDocumentException _) {
+            return null;
+        }
+    }
+
+    /**
+     * Throws {@link DamagedDocumentException} if the queue of {@code key} must wait for a repair. A lost body delays
+     * only a merge, because a queued write may replace it.
+     */
+    public void requireDrainable(Key key) {
+        var _ = documents.getMetadata(key);
+        if (merge.isMerging() || !isLost(key)) {
+            var _ = state.getContent(key);
+        }
+    }
+
+    /** Answers the waiting clients at the end of the leadership. */
+    public void close() {
+        records.setOutcomeListener(_ -> {});
+        for (long position : List.copyOf(waitersByPosition.keySet())) {
+            releaseWaiters(position, (_, callback) -> callback.accept(Replies.NOT_LEADER));
+        }
+    }
+
+    private boolean isDamaged(Key key) {
+        try {
+            var _ = state.getContent(key);
+            return false;
+        } catch (DamagedDocumentException _) {
+            return true;
+        }
+    }
+
+    private static boolean replacesDocument(Request request) {
+        return request instanceof Request.Write write
+                && write.condition().kind() == Condition.Kind.NONE
+                && !(write.update() instanceof Update.Edit);
+    }
+
+    // The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its
+    // queued writes a recorded loser.
+    private void replaceLostMetadata(Key key) {
+        long floor =
+                Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
+        var version = new Version(
+                Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
+        var metadata = new DocumentMetadata(
+                version, VersionVector.EMPTY.withVersion(version), false, version.timestamp(), 0, Attributes.EMPTY);
+        state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
+    }
+
+    private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
+        var waiters = waitersByPosition.remove(position);
+        if (waiters != null) {
+            state.getContext().getAdmission().addActiveRequests(-waiters.size());
+            waiters.forEach(waiter -> action.accept(waiter.request(), waiter.callback()));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.twinsite.partition.repair;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.StoredDocument;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the damaged records at one scan position with identical copies: first the metadata, then the content.
+ *
+ * <p>A version identifies its content at both sites. Damaged metadata has no version, so the log identifies it: every
+ * entry that changes a document replaces its record, so a record that was current at two applied indexes equals that of
+ * any replica of the same history at an index between them.
+ */
+public final class RecordRepair {
+    private final ReplicaRecords records;
+    private final PartitionStorage storage;
+    private final DocumentTable documents;
+    private final long position;
+    private @Nullable StoredDocument damaged;
+    /** The first applied index at which {@link #damaged} was seen. */
+    private long firstIndex;
+    /** A copy from a replica that was ahead of this one. */
+    private @Nullable MetadataCopy earlyCopy;
+
+    private @Nullable Key key;
+    private boolean isLost;
+    private boolean isLostAtSite;
+    /** Whether a replica of this site offered metadata for the key since the last round ended, and in that round. */
+    private boolean wasMetadataOffered;
+
+    private boolean hasPossibleCopy;
+    private long highestCopyTimestamp;
+    private boolean hasStoredCopy;
+
+    RecordRepair(ReplicaRecords records, PartitionStorage storage, long position) {
+        this.records = records;
+        this.storage = storage;
+        this.documents = storage.getDocuments();
+        this.position = position;
+    }
+
+    /** Returns whether damage remains, and otherwise ends the repair. A write or a snapshot may have replaced it. */
+    public boolean refreshDamage() {
+        inspectPosition();
+        if (damaged != null && earlyCopy != null && earlyCopy.appliedIndex() <= records.getTrustedIndex()) {
+            storeMetadata(damaged, earlyCopy);
+            earlyCopy = null;
+            inspectPosition();
+        }
+        if (damaged == null) {
+            records.onRepairEnded(position);
+        }
+        return damaged != null;
+    }
+
+    /** Returns null while the key is damaged and unknown. */
+    public @Nullable Key getKey() {
+        return key;
+    }
+
+    /** Returns the version whose content is damaged, or null if the metadata is damaged. */
+    public @Nullable Version getVersion() {
+        return damaged == null || damaged.metadata() == null
+                ? null
+                : damaged.metadata().version();
+    }
+
+    /** Returns whether a copy has replaced a record. */
+    public boolean hasStoredCopy() {
+        return hasStoredCopy;
+    }
+
+    public boolean isLost() {
+        return isLost;
+    }
+
+    /**
+     * Fails the requests for the document from now on, instead of delaying them. The repair may still succeed.
+     *
+     * @param haveAllReplicasAnswered whether every other replica of this site answered the last round
+     */
+    public void markLost(boolean haveAllReplicasAnswered) {
+        isLost = true;
+        isLostAtSite = haveAllReplicasAnswered;
+        hasPossibleCopy = wasMetadataOffered || !haveAllReplicasAnswered;
+        wasMetadataOffered = false;
+        records.onDocumentLost(position);
+    }
+
+    long getHighestCopyTimestamp() {
+        return highestCopyTimestamp;
+    }
+
+    /** Returns whether a replica that is silent, behind or ahead may yet supply the lost metadata. */
+    boolean hasPossibleCopy() {
+        return hasPossibleCopy;
+    }
+
+    boolean isLostAtSite() {
+        return isLostAtSite;
+    }
+
+    /** Takes a copy for the next {@link #refreshDamage}. One from another history or site can only name the key. */
+    public void offerMetadata(MetadataCopy copy, boolean isSameHistory) {
+        copy.metadataByKey().keySet().forEach(this::nameKey);
+        copy.metadataByKey()
+                .values()
+                .forEach(metadata -> highestCopyTimestamp =
+                        Math.max(highestCopyTimestamp, metadata.version().timestamp()));
+        wasMetadataOffered |=
+                isSameHistory && key != null && copy.metadataByKey().containsKey(key);
+        if (isSameHistory
+                && copy.recoveryEpoch() == records.getRecoveryEpoch()
+                && firstIndex > 0
+                && copy.appliedIndex() >= firstIndex
+                && key != null
+                && copy.metadataByKey().containsKey(key)
+                && (earlyCopy == null || copy.appliedIndex() < earlyCopy.appliedIndex())) {
+            earlyCopy = copy;
+        }
+    }
+
+    /** Stores {@code content} if that version of the document is still current and damaged. */
+    public void offerContent(Key copyKey, Version version, Content content) {
+        inspectPosition();
+        DocumentMetadata metadata = damaged == null ? null : damaged.metadata();
+        if (metadata != null
+                && Objects.equals(copyKey, key)
+                && metadata.version().equals(version)) {
+            documents.putDocument(new Document(copyKey, metadata, content));
+            markStored();
+        }
+    }
+
+    void nameKey(Key candidate) {
+        if (damaged != null && documents.computeFingerprint(candidate) == damaged.fingerprint()) {
+            key = candidate;
+        }
+    }
+
+    private void inspectPosition() {
+        StoredDocument current = documents.inspectPosition(position).stream()
+                .filter(StoredDocument::isDamaged)
+                .findFirst()
+                .orElse(null);
+        boolean isSameRecord = current != null && damaged != null && current.recordId() == damaged.recordId();
+        if (!isSameRecord || firstIndex == 0) {
+            firstIndex = records.getTrustedIndex();
+            earlyCopy = null;
+        }
+        if (current != null && (!isSameRecord || current.key() != null)) {
+            key = current.key();
+        }
+        damaged = current;
+    }
+
+    private void storeMetadata(StoredDocument target, MetadataCopy copy) {
+        DocumentMetadata metadata = key == null ? null : copy.metadataByKey().get(key);
+        if (target.metadata() == null && key != null && metadata != null) {
+            documents.putMetadata(key, metadata);
+            markStored();
+        }
+    }
+
+    // Until the flush, a crash brings the damage back.
+    private void markStored() {
+        hasStoredCopy = true;
+        if (storage.getAppliedIndex() > 0) {
+            storage.markApplied(storage.getAppliedIndex());
+            records.flushCopy();
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.twinsite.partition.replication;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Resolution;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.backlog.MissingBodies;
+import io.twinsite.partition.dictionary.PartitionDictionaries;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.lock.LockManager;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.MergeCoordinator;
+import io.twinsite.partition.recovery.ReplacedStreams;
+import io.twinsite.partition.recovery.StaleReadGuard;
+import io.twinsite.partition.repair.DamageGuard;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.HeaderField;
+import java.util.function.Consumer;
+
+/**
+ * The operations through which the replicator commits the other site's mutations (rules 3 and 4).
+ *
+ * <p>Mutations must be passed in stream order. Each one advances the checkpoint in the entry that holds its outcome,
+ * and one at or below the checkpoint is ignored. Calls with no client request or flush between them share one entry.
+ */
+public final class InboundStream {
+    private final LeaderState state;
+    private final DocumentWriter documents;
+    private final DamageGuard damageGuard;
+    private final MutationResolver resolver;
+    private final LockManager locks;
+    private final MergeCoordinator mergeCoordinator;
+    private final PartitionDictionaries dictionaries;
+    private final StaleReadGuard staleReadGuard;
+    private final FirstHandshake firstHandshake;
+    private final ReplacedStreams replacedStreams;
+    private long sourceBranchId = StreamPosition.NO_BRANCH;
+
+    /**
+     * The answer to a metadata read.
+     *
+     * @param cas 0 for an absent document; {@link Condition#LOCK_SENTINEL} for one that is locked, damaged or has a queue. In both
+     *     cases the version and the vector are empty
+     */
+    public record Metadata(Version version, VersionVector vector, long cas) {
+        private static final Metadata LOCKED = new Metadata(Version.NONE, VersionVector.EMPTY, Condition.LOCK_SENTINEL);
+    }
+
+    public InboundStream(
+            LeaderState state,
+            DocumentWriter documents,
+            DamageGuard damageGuard,
+            MutationResolver resolver,
+            LockManager locks,
+            MergeCoordinator mergeCoordinator,
+            StaleReadGuard staleReadGuard,
+            PartitionDictionaries dictionaries,
+            FirstHandshake firstHandshake) {
+        this.state = state;
+        this.documents = documents;
+        this.damageGuard = damageGuard;
+        this.resolver = resolver;
+        this.locks = locks;
+        this.mergeCoordinator = mergeCoordinator;
+        this.dictionaries = dictionaries;
+        this.staleReadGuard = staleReadGuard;
+        this.firstHandshake = firstHandshake;
+        this.replacedStreams = new ReplacedStreams(state);
+    }
+
+    /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
+    public void openStream(StreamOffer offer, Consumer<StreamPosition> callback) {
+        state.getLog().requestReadIndex(isConfirmed -> {
+            if (isConfirmed && !state.isClosed()) {
+                acceptOffer(offer);
+                staleReadGuard.onInboundHandshake();
+                var position = new StreamPosition(
+                        state.getValue(HeaderField.INBOUND_STREAM_ID),
+                        state.getValue(HeaderField.INBOUND_BRANCH_ID),
+                        getAcceptedSequence(),
+                        dictionaries.listIds(),
+                        offer.requestsReverseSequence()
+                                ? state.getValue(HeaderField.LAST_SEQUENCE)
+                                : StreamPosition.NOT_REPORTED);
+                state.addCommitListener(() -> callback.accept(position));
+            }
+        });
+    }
+
+    public MissingBodies getMissingBodies() {
+        return resolver.getMissingBodies();
+    }
+
+    public boolean isTransferringLeadership() {
+        return state.getLog().isTransferringLeadership();
+    }
+
+    public boolean isStorageNearOverload() {
+        return state.getContext().getStorage().isNearPressure();
+    }
+
+    public boolean isStorageOverloaded() {
+        return state.getContext().getStorage().isUnderPressure();
+    }
+
+    /** Returns the checkpoint that may be acknowledged to the source. */
+    public long getCommittedCheckpoint() {
+        return state.getCommitted().getHeader().getValue(HeaderField.CHECKPOINT);
+    }
+
+    /** Returns the last sequence accepted, committed or not. */
+    public long getAcceptedSequence() {
+        return state.getValue(HeaderField.CHECKPOINT);
+    }
+
+    public boolean prefetchMetadata(Key key, Runnable onLoaded) {
+        return state.getCommitted()
+                .getStorage()
+                .getDocuments()
+                .prefetchDocument(key, /* includesContent= */ false, onLoaded);
+    }
+
+    public Metadata readMetadata(Key key) {
+        state.getContext().countEvent(StoreCounter.METADATA_READS);
+        var current = locks.isBlocked(key) ? null : damageGuard.findResolvableMetadata(key);
+        return current == null ? Metadata.LOCKED : new Metadata(current.version(), current.vector(), current.cas());
+    }
+
+    /** Commits {@code resolution}, or returns false if the CAS has changed or the document is locked or has a queue. */
+    public boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution) {
+        if (isReplayed(mutation)) {
+            return true;
+        }
+        var current = documents.getMetadata(mutation.key());
+        if (current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
+            state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
+            return false;
+        }
+        advanceCheckpoint(mutation);
+        resolver.applyResolution(mutation, current, resolution);
+        return true;
+    }
+
+    /** Appends the mutation to its document's durable queue, from which the store resolves it. */
+    public void deferMutation(Mutation mutation) {
+        if (!isReplayed(mutation)) {
+            advanceCheckpoint(mutation);
+            if (mutation.kind() == Mutation.Kind.ELIDED) {
+                getMissingBodies().addDeferredWrite(mutation);
+            }
+            locks.deferMutation(mutation);
+        }
+    }
+
+    /** Resolves or defers a mutation on which the replicator makes no decision, such as a purge marker. */
+    public void applyMutation(Mutation mutation) {
+        if (mutation.isSessionDictionary()) {
+            dictionaries.receiveDictionary(mutation);
+            return;
+        }
+        if (isReplayed(mutation)) {
+            return;
+        }
+        advanceCheckpoint(mutation);
+        if (mutation.kind() == Mutation.Kind.MERGE_CONTROL) {
+            mergeCoordinator.handleControl(mutation);
+        } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
+            dictionaries.receiveDictionary(mutation);
+        } else if (locks.isBlocked(mutation.key()) || damageGuard.findResolvableMetadata(mutation.key()) == null) {
+            locks.deferMutation(mutation);
+        } else {
+            resolver.resolveMutation(mutation);
+        }
+    }
+
+    private void acceptOffer(StreamOffer offer) {
+        long knownStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
+        if (offer.streamId() < knownStreamId) {
+            return;
+        }
+        sourceBranchId = offer.branchId();
+        firstHandshake.recordAcceptedOffer();
+        getMissingBodies().resetScanPosition();
+        boolean isReplacement = offer.streamId() > knownStreamId;
+        if (isReplacement) {
+            replacedStreams.recordFinalCheckpoint();
+            state.setValue(HeaderField.INBOUND_STREAM_ID, offer.streamId());
+            state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
+            // If the checkpoint comes from a stream that the source has forgotten, any retained entry may be new.
+            boolean isSharedHistory = state.getValue(HeaderField.RECEIVED_STREAM_ID) <= offer.verifiedStreamId();
+            long sharedSequence = isSharedHistory ? offer.startSequence() : offer.trimmedSequence();
+            state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), sharedSequence));
+        }
+        // The source trims only what this side has acknowledged, so a gap means that this side went backward,
+        // unless it acknowledged those mutations under a stream ID that has been replaced since.
+        if (getAcceptedSequence() < offer.trimmedSequence()) {
+            state.setValue(HeaderField.CHECKPOINT, offer.trimmedSequence());
+            state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
+            if (!replacedStreams.hasReceivedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {
+                mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
+            }
+        }
+        if (isReplacement) {
+            mergeCoordinator.onPeerStreamReplaced();
+        }
+    }
+
+    private void advanceCheckpoint(Mutation mutation) {
+        resolver.registerArrival(mutation);
+        state.setValue(HeaderField.CHECKPOINT, mutation.sequence());
+        state.setValue(HeaderField.INBOUND_BRANCH_ID, sourceBranchId);
+        state.setValue(HeaderField.RECEIVED_STREAM_ID, state.getValue(HeaderField.INBOUND_STREAM_ID));
+    }
+
+    private boolean isReplayed(Mutation mutation) {
+        long checkpoint = getAcceptedSequence();
+        if (mutation.sequence() > checkpoint + 1) {
+            throw new IllegalArgumentException("mutations must arrive in stream order: sequence=%d, checkpoint=%d"
+                    .formatted(mutation.sequence(), checkpoint));
+        }
+        if (mutation.sequence() <= checkpoint) {
+            state.getContext().countEvent(StoreCounter.DUPLICATES);
+            return true;
+        }
+        return false;
+    }
+}

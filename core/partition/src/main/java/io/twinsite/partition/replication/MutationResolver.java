@@ -1,0 +1,202 @@
+package io.twinsite.partition.replication;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.ConflictRecord.BodyState;
+import io.twinsite.model.ConflictRecord.Reason;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Resolution;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.backlog.MissingBodies;
+import io.twinsite.partition.conflict.ConflictWriter;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.recovery.DisplacedVersions;
+import io.twinsite.partition.recovery.DocumentMerger;
+import io.twinsite.partition.recovery.MergeState;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.HeaderField;
+
+/** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7, 9 and 10). */
+public final class MutationResolver {
+    private final LeaderState state;
+    private final DocumentWriter documents;
+    private final PartitionClock clock;
+    private final ConflictWriter conflicts;
+    private final MergeState merge;
+    private final MissingBodies missingBodies;
+    private final DocumentMerger merger;
+    private final DisplacedVersions displacedVersions;
+
+    public MutationResolver(
+            LeaderState state,
+            DocumentWriter documents,
+            PartitionClock clock,
+            ConflictWriter conflicts,
+            MergeState merge) {
+        this.state = state;
+        this.documents = documents;
+        this.clock = clock;
+        this.conflicts = conflicts;
+        this.merge = merge;
+        this.missingBodies = new MissingBodies(state, conflicts);
+        this.merger = new DocumentMerger(state, merge, documents, this::storeVersion);
+        this.displacedVersions = new DisplacedVersions(state, merge);
+    }
+
+    /** Decides on {@code mutation} against the newest state, and applies the decision. */
+    public void resolveMutation(Mutation mutation) {
+        var current = documents.getMetadata(mutation.key());
+        if (mutation.kind().isWrite()) {
+            resolveDeferredWrite(mutation, current);
+        } else if (mutation.kind().isDisplaced()) {
+            recordDisplacedVersion(mutation, current);
+        } else if (merge.isCopying()) {
+            merger.copyDocument(mutation, current);
+        } else if (mutation.kind() == Mutation.Kind.PURGE) {
+            applyPurgeMarker(mutation, current);
+        } else {
+            merger.mergeDocument(mutation, current);
+        }
+    }
+
+    MissingBodies getMissingBodies() {
+        return missingBodies;
+    }
+
+    void registerArrival(Mutation mutation) {
+        displacedVersions.registerArrival(mutation);
+    }
+
+    void applyResolution(Mutation write, DocumentMetadata current, Resolution resolution) {
+        if (merge.isCopying()) {
+            merger.copyDocument(write, current);
+            return;
+        }
+        boolean isWinner = resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON;
+        if (isWinner && displacedVersions.isFromIncompletePeer(write)) {
+            if (merger.mayRevivePurgedDocument(write, current)) {
+                recordLoser(write, current, Reason.RECOVERY);
+                return;
+            }
+            displacedVersions.sendIfUnseen(write, current);
+        }
+        switch (resolution) {
+            case DUPLICATE -> applyDuplicate(write, current);
+            case APPLIED -> storeWinner(write, current);
+            case CONFLICT_WON -> {
+                storeWinner(write, current);
+                countConflictWon(write);
+            }
+            case LOST -> {
+                documents.writeVector(write.key(), current, current.vector().withVersion(write.version()));
+                recordLoser(write, current, Reason.OTHER_SITE);
+            }
+        }
+    }
+
+    private void resolveDeferredWrite(Mutation write, DocumentMetadata current) {
+        var resolution = Resolution.resolveWrite(write.version(), write.vector(), current.version(), current.vector());
+        if (write.kind() != Mutation.Kind.ELIDED) {
+            applyResolution(write, current, resolution);
+        } else if (missingBodies.isBodyRetained(write)) {
+            applyResolution(write, current, resolution);
+            missingBodies.removeDeferredWrite(write);
+        } else {
+            applyResolution(write.withoutBody(Mutation.Kind.DISCARDED), current, resolution);
+        }
+    }
+
+    // A write without a body is applied through its successor, which wins too.
+    private void storeWinner(Mutation write, DocumentMetadata current) {
+        if (!write.kind().isBodyOmitted()) {
+            storeVersion(write, current, current.vector().withVersion(write.version()));
+        }
+        state.getContext().countEvent(StoreCounter.REPLICATED_WRITES_APPLIED);
+    }
+
+    private void countConflictWon(Mutation write) {
+        if (!write.kind().isBodyOmitted()) {
+            state.addValue(HeaderField.CONFLICTS_WON, 1);
+            state.getContext().countEvent(StoreCounter.CONFLICTS_WON);
+        }
+    }
+
+    private void storeVersion(Mutation entry, DocumentMetadata current, VersionVector vector) {
+        if (!clock.observeTimestamp(entry.version().timestamp())) {
+            state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
+        }
+        boolean isTombstone = entry.kind().isTombstone();
+        documents.writeReplicated(entry.key(), current, entry.version(), vector, isTombstone ? null : entry.content());
+        if (isTombstone && entry.version().site() != state.getContext().getSite()) {
+            TombstonePurger.indexTombstone(state, entry.key(), entry.version());
+        }
+    }
+
+    // After the source went backward, a vector entry from a write that it forgot may cover a write that is new.
+    private void applyDuplicate(Mutation write, DocumentMetadata current) {
+        boolean isNew = hasSourceRegressed() && !merger.isIdentical(write, current);
+        if (isNew) {
+            boolean canEncodeReason = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+            recordLoser(write, current, canEncodeReason ? Reason.RECOVERY : Reason.OTHER_SITE);
+        } else {
+            state.getContext().countEvent(StoreCounter.DUPLICATES);
+        }
+    }
+
+    // A write of this site has seen the earlier ones that its history retains.
+    private void recordDisplacedVersion(Mutation entry, DocumentMetadata current) {
+        var version = entry.version();
+        boolean hasSuccessor = current.version().isNewerThan(version);
+        boolean wasSeen = hasSuccessor
+                && version.site() == state.getContext().getSite()
+                && version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
+        if (!wasSeen) {
+            recordLoser(entry, hasSuccessor ? current : DocumentMetadata.ABSENT, Reason.RECOVERY);
+        }
+    }
+
+    private boolean hasSourceRegressed() {
+        return state.getValue(HeaderField.INBOUND_STREAM_ID) != StreamOffer.INITIAL_STREAM_ID;
+    }
+
+    private void recordLoser(Mutation write, DocumentMetadata winner, Reason reason) {
+        if ((reason == Reason.RECOVERY || hasSourceRegressed()) && conflicts.hasRecord(write.key(), write.version())) {
+            return;
+        }
+        BodyState bodyState = switch (write.kind()) {
+            case ELIDED -> BodyState.PENDING;
+            case DISCARDED -> BodyState.DISCARDED;
+            default -> BodyState.PRESENT;
+        };
+        if (bodyState == BodyState.PENDING) {
+            missingBodies.addLoser(write);
+        }
+        conflicts.addRecord(new ConflictRecord(
+                write.key(),
+                state.getContext().getSite(),
+                state.getContext().getWallMillis(),
+                write.version(),
+                write.vector(),
+                write.kind().isTombstone(),
+                bodyState,
+                write.content(),
+                reason,
+                winner.version(),
+                winner.vector()));
+    }
+
+    // The sender dropped its vector with the tombstone. Clearing its entry here keeps the sites' vectors identical.
+    // A newer version from the sender can precede its marker only if the sender went backward, and keeps its entry.
+    private void applyPurgeMarker(Mutation marker, DocumentMetadata current) {
+        var sender = state.getContext().getSite().getPeer();
+        if (current.version().equals(marker.version())) {
+            documents.removeTombstone(marker.key(), current);
+        } else if (current.vector().getEntry(sender) != 0 && current.version().site() != sender) {
+            documents.writeVector(marker.key(), current, current.vector().withEntry(sender, 0));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.twinsite.partition.replication;
+
+import io.twinsite.model.Mutation;
+import io.twinsite.model.StreamControls;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.dictionary.PartitionDictionaries;
+import io.twinsite.partition.proposal.CommitListener;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.MergeCoordinator;
+import io.twinsite.partition.recovery.StaleReadGuard;
+import io.twinsite.partition.recovery.StreamIdentity;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.storage.MutationLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The committed, locally originated mutations that the other site has not acknowledged (rule 2). */
+public final class OutboundStream {
+    private static final long TRIM_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final LeaderState state;
+    private final MutationLog mutationLog;
+    private final StreamIdentity identity;
+    private final MergeCoordinator mergeCoordinator;
+    private final PartitionDictionaries dictionaries;
+    private final StaleReadGuard staleReadGuard;
+    private final FirstHandshake firstHandshake;
+    private StreamControls controls;
+    private boolean isTrimTimerRunning;
+
+    public OutboundStream(
+            LeaderState state,
+            StreamIdentity identity,
+            MergeCoordinator mergeCoordinator,
+            StaleReadGuard staleReadGuard,
+            PartitionDictionaries dictionaries,
+            FirstHandshake firstHandshake) {
+        this.state = state;
+        this.mutationLog = state.getCommitted().getStorage().getMutationLog();
+        this.identity = identity;
+        this.mergeCoordinator = mergeCoordinator;
+        this.dictionaries = dictionaries;
+        this.staleReadGuard = staleReadGuard;
+        this.firstHandshake = firstHandshake;
+        this.controls = new StreamControls(
+                state.getValue(HeaderField.STREAM_PAUSED) != 0, state.getValue(HeaderField.BANDWIDTH_LIMIT));
+    }
+
+    public StreamIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Tells {@code callback} whether the stream may resume at {@code position}; starts a merge if this side went backward. */
+    public void verifyPosition(StreamPosition position, Consumer<Boolean> callback) {
+        if (identity.hasRegressed(position)) {
+            mergeCoordinator.startRecovery(position.streamId());
+        }
+        firstHandshake.scheduleCompletion(position, () -> completeHandshake(position, callback));
+    }
+
+    /** Makes a partition that started empty serve what it has, without waiting for the other site. */
+    public void serveEmpty(CommitListener listener) {
+        identity.logEmptyBranch();
+        mergeCoordinator.abandonFirstCopy();
+        state.addCommitListener(listener);
+    }
+
+    private void completeHandshake(StreamPosition position, Consumer<Boolean> callback) {
+        staleReadGuard.onOutboundHandshake();
+        boolean canResume = position.streamId() == state.getValue(HeaderField.OUTBOUND_STREAM_ID)
+                && position.checkpoint() >= state.getValue(HeaderField.TRIMMED_SEQUENCE);
+        if (canResume) {
+            identity.logBranch();
+            dictionaries.synchronizeTarget(position);
+        }
+        state.addCommitListener(() -> callback.accept(canResume));
+    }
+
+    /** Starts making the partition a copy of the other site's, or returns false if another merge is in progress. */
+    public boolean startRebuild(CommitListener listener) {
+        boolean isRebuilding = mergeCoordinator.startRebuild();
+        if (isRebuilding) {
+            state.addCommitListener(listener);
+        }
+        return isRebuilding;
+    }
+
+    /** Signals that the stream has a session on a working link. */
+    public void recordContact() {
+        staleReadGuard.recordContact();
+    }
+
+    /** Returns the dictionaries that must precede the entries of the session that was verified last. */
+    public List<Mutation> listSessionDictionaries() {
+        return dictionaries.listSessionDictionaries();
+    }
+
+    public StreamControls getControls() {
+        return controls;
+    }
+
+    /** Stores the operator's settings in the replicated state, so that they survive failover and restart. */
+    public void setControls(StreamControls newControls, CommitListener listener) {
+        controls = newControls;
+        state.setValue(HeaderField.STREAM_PAUSED, newControls.paused() ? 1 : 0);
+        state.setValue(HeaderField.BANDWIDTH_LIMIT, newControls.siteBytesPerSecond());
+        state.addCommitListener(listener);
+    }
+
+    /** Returns the last sequence that can no longer be read. */
+    public long getTrimmedSequence() {
+        return state.getCommitted().getHeader().getValue(HeaderField.TRIMMED_SEQUENCE);
+    }
+
+    /** Returns the last committed sequence. */
+    public long getLastSequence() {
+        return state.getCommitted().getHeader().getValue(HeaderField.LAST_SEQUENCE);
+    }
+
+    /** Returns the present time on the clock of {@link Mutation#createdMillis}. */
+    public long getClockMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(state.getClock().getNanos());
+    }
+
+    /** Returns the size of the mutations after {@link #getTrimmedSequence}. */
+    public long getBacklogBytes() {
+        return mutationLog.getSizeBytes();
+    }
+
+    /** Returns consecutive mutations from {@code fromSequence}, ending with the one that reaches {@code maxBytes}. */
+    public List<Mutation> readMutations(long fromSequence, int maxBytes) {
+        return dictionaries.makeDecodableAtTarget(mutationLog.readMutations(fromSequence, maxBytes), maxBytes);
+    }
+
+    /**
+     * Discards the mutations that the target's checkpoint has passed (rule 4). The trim is carried by the partition's next
+     * entry, and gets an entry of its own only if none follows soon.
+     */
+    public void releaseMutations(long throughSequence) {
+        if (throughSequence > getLastSequence()) {
+            throw new IllegalArgumentException(
+                    "cannot release an uncommitted mutation: throughSequence=%d, lastSequence=%d"
+                            .formatted(throughSequence, getLastSequence()));
+        }
+        if (throughSequence <= state.getValue(HeaderField.TRIMMED_SEQUENCE)) {
+            return;
+        }
+        state.setValueLazily(HeaderField.TRIMMED_SEQUENCE, throughSequence);
+        if (!isTrimTimerRunning) {
+            startTrimTimer();
+        }
+    }
+
+    private void startTrimTimer() {
+        isTrimTimerRunning = true;
+        long releasedSequence = state.getValue(HeaderField.TRIMMED_SEQUENCE);
+        state.startTimer(TRIM_DELAY_NANOS, () -> {
+            isTrimTimerRunning = false;
+            if (getTrimmedSequence() < releasedSequence) {
+                state.logValue(HeaderField.TRIMMED_SEQUENCE);
+            } else if (getTrimmedSequence() < state.getValue(HeaderField.TRIMMED_SEQUENCE)) {
+                startTrimTimer();
+            }
+        });
+    }
+}

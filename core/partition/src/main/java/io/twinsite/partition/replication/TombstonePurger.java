@@ -1,0 +1,105 @@
+package io.twinsite.partition.replication;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.lock.LockManager;
+import io.twinsite.partition.proposal.BatchTask;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.recovery.MergeState;
+import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.partition.state.Table;
+import io.twinsite.storage.PendingLoads;
+import io.twinsite.storage.TableRecord;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Purges the tombstones that this site received, once they are older than the retention (rule 7).
+ *
+ * <p>Only the receiver may start a purge: its marker follows, in its own stream, every older write that the tombstone
+ * must still defeat at the other site.
+ */
+public final class TombstonePurger {
+    private static final int TOMBSTONES_PER_BATCH = 128;
+    private static final byte[] NO_BYTES = {};
+
+    private final LeaderState state;
+    private final DocumentWriter documents;
+    private final LockManager locks;
+    private final MergeState merge;
+    private final BatchTask task;
+    private final PendingLoads loads = new PendingLoads();
+    private byte[] cursor = NO_BYTES;
+
+    public TombstonePurger(LeaderState state, DocumentWriter documents, LockManager locks, MergeState merge) {
+        this.state = state;
+        this.documents = documents;
+        this.locks = locks;
+        this.merge = merge;
+        this.task = new BatchTask(state, this::purgeBatch);
+    }
+
+    /** Schedules the purge of a received tombstone. The row of one that is overwritten stays until it is due. */
+    static void indexTombstone(LeaderState state, Key key, Version version) {
+        var writer = new ByteWriter();
+        version.writeTo(writer);
+        key.writeTo(writer);
+        state.putRecord(Table.RECEIVED_TOMBSTONES, writer.toByteArray(), NO_BYTES);
+    }
+
+    public void purgeExpiredTombstones() {
+        task.start();
+    }
+
+    // The scan sees committed rows only, so every tombstone that it finds is below the committed checkpoint.
+    private boolean purgeBatch(BackgroundQueue queue) {
+        if (merge.isMerging()) {
+            return false;
+        }
+        long cutoffNanos = state.getContext().getTombstoneCutoffNanos();
+        byte[] cutoffKey = ByteBuffer.allocate(Long.BYTES).putLong(cutoffNanos).array();
+        var rows = state.getCommitted()
+                .getTable(Table.RECEIVED_TOMBSTONES)
+                .scanRecords(cursor, cutoffKey, TOMBSTONES_PER_BATCH, Integer.MAX_VALUE);
+        queue.consumeScanBudget();
+        if (!loads.prepareBatch(() -> loadTombstones(rows))) {
+            return true;
+        }
+        for (var row : rows) {
+            queue.consumeBudget(row.key().length);
+            purgeTombstone(row.key());
+        }
+        boolean hasMore = rows.size() == TOMBSTONES_PER_BATCH;
+        cursor = hasMore ? rows.getLast().getSuccessorKey() : NO_BYTES;
+        return hasMore;
+    }
+
+    private void loadTombstones(List<TableRecord> rows) {
+        var table = state.getCommitted().getStorage().getDocuments();
+        for (var row : rows) {
+            var reader = new ByteReader(row.key());
+            var _ = Version.readFrom(reader);
+            loads.loadDocument(table, Key.readFrom(reader), /* includesContent= */ false);
+        }
+    }
+
+    private void purgeTombstone(byte[] rowKey) {
+        var reader = new ByteReader(rowKey);
+        var version = Version.readFrom(reader);
+        var key = Key.readFrom(reader);
+        var current = documents.getMetadata(key);
+        if (current.version().equals(version)) {
+            if (locks.isBlocked(key)) {
+                return;
+            }
+            documents.removeTombstone(key, current);
+            state.appendMutation(Mutation.Kind.PURGE, key, version, current.vector(), Content.EMPTY);
+        }
+        state.deleteRecord(Table.RECEIVED_TOMBSTONES, rowKey);
+    }
+}

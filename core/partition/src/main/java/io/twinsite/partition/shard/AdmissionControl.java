@@ -1,0 +1,120 @@
+package io.twinsite.partition.shard;
+
+import io.twinsite.model.Limits;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.storage.ShardStorage;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks a shard's memory use, and refuses local requests beyond their limits. A check returns null to admit. */
+public final class AdmissionControl {
+    /** Bounds the time for which pipelined reads of large documents occupy the shard. */
+    private static final long MAX_READ_BYTES_PER_TICK = 32 << 20;
+
+    /** A saturated shard answers this many in about 0.2 s. A longer queue adds latency and no throughput. */
+    public static final int MAX_ACTIVE_REQUESTS = 4096;
+
+    private final StoreSettings settings;
+    private final ShardStorage storage;
+    private final StoreCounters counters;
+    private final DrainBudget drainBudget = new DrainBudget();
+    private long pendingBytes;
+    private long tickReadBytes;
+    private int activeRequestCount;
+    private int deferredReplyCount;
+
+    AdmissionControl(StoreSettings settings, ShardStorage storage, StoreCounters counters) {
+        this.settings = settings;
+        this.storage = storage;
+        this.counters = counters;
+    }
+
+    public DrainBudget getDrainBudget() {
+        return drainBudget;
+    }
+
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    /** Returns whether background work may add uncommitted entries without causing refusals. */
+    public boolean hasSpareMemory() {
+        return pendingBytes < settings.maxPendingBytes() / 4;
+    }
+
+    public void addPendingBytes(long deltaBytes) {
+        pendingBytes += deltaBytes;
+    }
+
+    /** Counts the requests that wait for a commit or a read-index. Those from a lock's queue do not count. */
+    public void addActiveRequests(int deltaCount) {
+        activeRequestCount += deltaCount;
+    }
+
+    public void addDeferredReplies(int deltaCount) {
+        deferredReplyCount += deltaCount;
+    }
+
+    public boolean isRequestLimitReached() {
+        return activeRequestCount >= MAX_ACTIVE_REQUESTS;
+    }
+
+    /** Returns the refusal of a request that arrives while {@link #isRequestLimitReached}. */
+    public Failure refuseExcessRequest() {
+        // Under overload most requests end here, and concatenation is much cheaper than formatting.
+        return refuseOverload("too many requests are in progress: active_requests=" + activeRequestCount + ", limit="
+                + MAX_ACTIVE_REQUESTS);
+    }
+
+    public @Nullable Failure checkRead() {
+        return pendingBytes < settings.maxPendingBytes()
+                ? null
+                : refuseOverload("too many requests are in progress: pending_bytes=%d, limit=%d"
+                        .formatted(pendingBytes, settings.maxPendingBytes()));
+    }
+
+    public void addReadBytes(long byteCount) {
+        tickReadBytes += byteCount;
+    }
+
+    void startTick() {
+        tickReadBytes = 0;
+    }
+
+    /** Checks an admitted read again, immediately before it loads its document. */
+    public @Nullable Failure checkDocumentLoad() {
+        return tickReadBytes < MAX_READ_BYTES_PER_TICK
+                ? null
+                : refuseOverload("too many large documents are being read: read_bytes_per_tick=%d, limit=%d"
+                        .formatted(tickReadBytes, MAX_READ_BYTES_PER_TICK));
+    }
+
+    public @Nullable Failure checkWrite() {
+        return storage.isUnderPressure()
+                ? refuseOverload("writes arrive faster than the storage engine flushes them")
+                : checkRead();
+    }
+
+    /** Checks a local write for a queue that holds {@code queuedWriteCount} others and drains in {@code queueNanos}. */
+    public @Nullable Failure checkDeferral(long queuedWriteCount, long queueNanos, int sizeBytes) {
+        if (queuedWriteCount >= Limits.MAX_DEFERRED_LOCAL_WRITES) {
+            return refuseOverload("the document's queue is full: deferred_local_writes=%d, limit=%d"
+                    .formatted(queuedWriteCount, Limits.MAX_DEFERRED_LOCAL_WRITES));
+        }
+        String reason = drainBudget.findRefusalReason(queueNanos, sizeBytes);
+        return reason == null ? checkDeferredReply() : refuseOverload(reason);
+    }
+
+    /** Checks a write whose answer would wait for a lock. */
+    public @Nullable Failure checkDeferredReply() {
+        return deferredReplyCount < settings.maxDeferredReplies()
+                ? null
+                : refuseOverload("too many writes wait for locks: deferred_replies=%d, limit=%d"
+                        .formatted(deferredReplyCount, settings.maxDeferredReplies()));
+    }
+
+    private Failure refuseOverload(String message) {
+        counters.incrementCount(StoreCounter.OVERLOAD_REFUSALS);
+        return new Failure(ErrorCode.OVERLOADED, message);
+    }
+}

@@ -1,0 +1,45 @@
+package io.twinsite.partition.shard;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates how long a shard needs to drain the queues of all partitions that it leads. Any lock can be released at any
+ * time, so their sum must fit into P4's 10 s. journal/queue-admission.md has the measurements behind the constants.
+ */
+public final class DrainBudget {
+    /** The rest of the deadline is slack for load, failovers and replicated writes, which cannot be refused. */
+    public static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(6);
+
+    /** Short queues have a higher limit, so that one hot document causes no refusals on the others. */
+    private static final Duration MAX_DRAIN_TIME_FOR_SHORT_QUEUE = MAX_DRAIN_TIME.plusSeconds(1);
+
+    private static final long MAX_SHORT_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long NANOS_PER_WRITE = 12_000;
+    private static final long NANOS_PER_BYTE = 16;
+
+    private long drainNanos;
+
+    DrainBudget() {}
+
+    public static long estimateDrainNanos(long writeCount, long sizeBytes) {
+        return writeCount * NANOS_PER_WRITE + sizeBytes * NANOS_PER_BYTE;
+    }
+
+    public void addDrainNanos(long deltaNanos) {
+        drainNanos += deltaNanos;
+    }
+
+    /** Returns why a local write of {@code sizeBytes} may not join a queue of {@code queueNanos}, or null if it may. */
+    @Nullable
+    String findRefusalReason(long queueNanos, int sizeBytes) {
+        long writeNanos = estimateDrainNanos(1, sizeBytes);
+        var limit = queueNanos + writeNanos <= MAX_SHORT_QUEUE_NANOS ? MAX_DRAIN_TIME_FOR_SHORT_QUEUE : MAX_DRAIN_TIME;
+        long estimatedMillis = Math.ceilDiv(drainNanos + writeNanos, TimeUnit.MILLISECONDS.toNanos(1));
+        return estimatedMillis <= limit.toMillis()
+                ? null
+                : "the writes queued behind locks would not land in time: estimated_drain_ms=" + estimatedMillis
+                        + ", limit=" + limit.toMillis();
+    }
+}

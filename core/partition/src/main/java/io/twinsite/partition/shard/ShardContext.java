@@ -1,0 +1,200 @@
+package io.twinsite.partition.shard;
+
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.HybridClock;
+import io.twinsite.model.NodeClock;
+import io.twinsite.model.Site;
+import io.twinsite.partition.compression.BodyCompressor;
+import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.partition.feed.ChangeRing;
+import io.twinsite.storage.ShardStorage;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+
+/** The environment of one shard's partitions. Only the shard's thread may use it. */
+public final class ShardContext {
+    private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
+
+    private static final int MAX_SCRATCH_BYTES = 2 << 20;
+
+    private final Site site;
+    private final NodeClock clock;
+    private SiteTime siteTime;
+    private final RandomGenerator random;
+    private final StoreSettings settings;
+    private final ShardStorage storage;
+    private final DictionaryRegistry dictionaries;
+    private final ClusterVersion clusterVersion;
+    private final BodyCompressor compressor;
+    private final IntConsumer mutationListener;
+    private final TimerQueue timers;
+    private final AdmissionControl admission;
+    private final ChangeRing changeRing;
+    private long scanEndNanos = Long.MIN_VALUE;
+    private final BacklogBudget backlogBudget;
+    private final StoreCounters counters = new StoreCounters();
+    private final BackgroundQueue backgroundQueue;
+    private final ByteWriter scratchWriter = new ByteWriter();
+    private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
+
+    /** {@code mutationListener} receives each led partition whose outbound stream has new committed mutations. */
+    public ShardContext(
+            Site site,
+            NodeClock clock,
+            RandomGenerator random,
+            StoreSettings settings,
+            ShardStorage storage,
+            DictionaryRegistry dictionaries,
+            ClusterVersion clusterVersion,
+            IntConsumer mutationListener) {
+        this.site = site;
+        this.clock = clock;
+        this.siteTime = clock::getWallNanos;
+        this.random = random;
+        this.settings = settings;
+        this.storage = storage;
+        this.dictionaries = dictionaries;
+        this.clusterVersion = clusterVersion;
+        this.compressor = dictionaries.createCompressor();
+        this.mutationListener = mutationListener;
+        this.backgroundQueue = new BackgroundQueue(clock::getMonotonicNanos);
+        this.timers = new TimerQueue(clock);
+        this.admission = new AdmissionControl(settings, storage, counters);
+        this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
+        this.changeRing = new ChangeRing(settings.changeFeedBytes());
+    }
+
+    /** Expires locks and starts periodic work. Call it every few milliseconds. */
+    public void tick() {
+        admission.startTick();
+        timers.runDueTimers();
+        backlogBudget.checkIfDue(clock.getMonotonicNanos());
+    }
+
+    /** Ends a turn: runs background work, then lets each changed partition propose one entry. Call it before Raft's flush. */
+    public void flush() {
+        backgroundQueue.runTasks();
+        while (!flushActions.isEmpty()) {
+            flushActions.remove().run();
+        }
+    }
+
+    public void runAtFlush(Runnable action) {
+        flushActions.add(action);
+    }
+
+    /** Returns an empty writer that is valid until the next call. A large one is not retained. */
+    public ByteWriter getScratchWriter(long expectedBytes) {
+        scratchWriter.clear();
+        return expectedBytes <= MAX_SCRATCH_BYTES ? scratchWriter : new ByteWriter(Math.toIntExact(expectedBytes));
+    }
+
+    public void notifyMutationsCommitted(int partition) {
+        mutationListener.accept(partition);
+    }
+
+    public void countEvent(StoreCounter counter) {
+        counters.incrementCount(counter);
+    }
+
+    /** Replaces the raw wall clock as the source of the running time. Call it before opening a partition. */
+    public void setSiteTime(SiteTime siteTime) {
+        this.siteTime = siteTime;
+    }
+
+    public SiteTime getSiteTime() {
+        return siteTime;
+    }
+
+    /** Returns the timestamp below which tombstones may be purged. */
+    public long getTombstoneCutoffNanos() {
+        long cutoffNanos = siteTime.getPurgeNanos() - TimeUnit.NANOSECONDS.convert(settings.tombstoneRetention());
+        return Math.max(0, Math.min(cutoffNanos, siteTime.getFloorLimitNanos()));
+    }
+
+    /** Returns the running time, which a wrong wall clock does not move. */
+    public long getWallNanos() {
+        return siteTime.getNanos();
+    }
+
+    public long getWallMillis() {
+        return HybridClock.toEpochMillis(getWallNanos());
+    }
+
+    public long getMonotonicNanos() {
+        return clock.getMonotonicNanos();
+    }
+
+    public Site getSite() {
+        return site;
+    }
+
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    public StoreSettings getSettings() {
+        return settings;
+    }
+
+    public ShardStorage getStorage() {
+        return storage;
+    }
+
+    public DictionaryRegistry getDictionaries() {
+        return dictionaries;
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
+    }
+
+    public BodyCompressor getCompressor() {
+        return compressor;
+    }
+
+    public StoreCounters getCounters() {
+        return counters;
+    }
+
+    public TimerQueue getTimers() {
+        return timers;
+    }
+
+    public AdmissionControl getAdmission() {
+        return admission;
+    }
+
+    public BackgroundQueue getBackgroundQueue() {
+        return backgroundQueue;
+    }
+
+    public BacklogBudget getBacklogBudget() {
+        return backlogBudget;
+    }
+
+    /**
+     * Charges {@code documentCount} to the shard's rate for scans that nobody waits for, and returns the delay until the
+     * caller may continue. On cold data each document is a disk read, which the background queue does not count.
+     */
+    public long reserveScanNanos(int documentCount) {
+        long nowNanos = getMonotonicNanos();
+        scanEndNanos = Math.max(scanEndNanos, nowNanos) + documentCount * SCAN_NANOS_PER_DOCUMENT;
+        return scanEndNanos - nowNanos;
+    }
+
+    public ChangeRing getChangeRing() {
+        return changeRing;
+    }
+
+    public long getBootId() {
+        return clock.getBootId();
+    }
+
+    public long getProcessStartNanos() {
+        return clock.getProcessStartNanos();
+    }
+}

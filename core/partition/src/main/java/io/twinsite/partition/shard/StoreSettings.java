@@ -1,0 +1,83 @@
+package io.twinsite.partition.shard;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuning of one shard's partitions.
+ *
+ * @param tombstoneRetention the age at which a received tombstone is purged
+ * @param conflictRetention the age at which a conflict record is purged; null keeps records until an operator purges them
+ * @param clockSkewBound how far ahead of the wall clock a remote timestamp may move the hybrid clock
+ * @param maxPendingBytes the memory for uncommitted entries and unanswered requests, beyond which requests are refused
+ * @param maxDeferredReplies the number of clients' writes that may wait for a lock
+ * @param changeFeedBytes the memory for recent changes
+ * @param backlogBudgetBytes the size of all replicas' mutation logs above which replaced bodies are discarded
+ * @param entryFragmentBytes the size above which an entry is split into several Raft entries
+ */
+public record StoreSettings(
+        Duration tombstoneRetention,
+        @Nullable Duration conflictRetention,
+        Duration clockSkewBound,
+        long maxPendingBytes,
+        int maxDeferredReplies,
+        int changeFeedBytes,
+        long backlogBudgetBytes,
+        int entryFragmentBytes) {
+    public static final StoreSettings DEFAULTS = new StoreSettings(
+            Duration.ofDays(3), null, Duration.ofSeconds(5), 64 << 20, 500_000, 16 << 20, 4L << 30, 512 << 10);
+
+    public StoreSettings withRetentions(Duration newTombstoneRetention, @Nullable Duration newConflictRetention) {
+        return createCopy(copy -> {
+            copy.tombstoneRetention = newTombstoneRetention;
+            copy.conflictRetention = newConflictRetention;
+        });
+    }
+
+    public StoreSettings withClockSkewBound(Duration newBound) {
+        return createCopy(copy -> copy.clockSkewBound = newBound);
+    }
+
+    public StoreSettings withMemoryBudgets(long newMaxPendingBytes, int newChangeFeedBytes) {
+        return createCopy(copy -> {
+            copy.maxPendingBytes = newMaxPendingBytes;
+            copy.changeFeedBytes = newChangeFeedBytes;
+        });
+    }
+
+    public StoreSettings withBacklogBudget(long newBudgetBytes) {
+        return createCopy(copy -> copy.backlogBudgetBytes = newBudgetBytes);
+    }
+
+    public StoreSettings withEntryFragmentBytes(int newFragmentBytes) {
+        return createCopy(copy -> copy.entryFragmentBytes = newFragmentBytes);
+    }
+
+    private StoreSettings createCopy(Consumer<MutableCopy> modifier) {
+        var copy = new MutableCopy();
+        modifier.accept(copy);
+        return new StoreSettings(
+                copy.tombstoneRetention,
+                copy.conflictRetention,
+                copy.clockSkewBound,
+                copy.maxPendingBytes,
+                maxDeferredReplies,
+                copy.changeFeedBytes,
+                copy.backlogBudgetBytes,
+                copy.entryFragmentBytes);
+    }
+
+    private final class MutableCopy {
+        Duration tombstoneRetention = tombstoneRetention();
+
+        @Nullable
+        Duration conflictRetention = conflictRetention();
+
+        Duration clockSkewBound = clockSkewBound();
+        long maxPendingBytes = maxPendingBytes();
+        int changeFeedBytes = changeFeedBytes();
+        long backlogBudgetBytes = backlogBudgetBytes();
+        int entryFragmentBytes = entryFragmentBytes();
+    }
+}

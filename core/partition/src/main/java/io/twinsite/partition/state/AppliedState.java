@@ -1,0 +1,248 @@
+package io.twinsite.partition.state;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Document;
+import io.twinsite.model.EncodedDocument;
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.partition.feed.ChangeFeed;
+import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.RecordTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's committed state. */
+public final class AppliedState {
+    private final int partition;
+    private final ShardContext context;
+    private final PartitionStorage storage;
+    private final ChangeFeed changeFeed;
+    private final BodyDecoder bodyDecoder;
+    private final PartitionHeader header = new PartitionHeader();
+    private final EntryFragments fragments = new EntryFragments();
+    private final ReplicaClock clock;
+
+    /** The current entry's latest write. It is stored late, so that a drain stores only the last of a key's writes. */
+    private @Nullable Document unstoredDocument;
+
+    // A follower's counterpart of unstoredDocument, and the document that it is reading. Both are empty between
+    // entries.
+    private EncodedDocument unstoredView = new EncodedDocument();
+    private EncodedDocument currentView = new EncodedDocument();
+
+    public AppliedState(int partition, ShardContext context) {
+        this.partition = partition;
+        this.context = context;
+        this.storage = context.getStorage().getPartition(partition);
+        this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments());
+        this.bodyDecoder =
+                new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
+        this.clock = new ReplicaClock(context, header);
+        reloadHeader();
+        clock.resetReading(storage.getAppliedIndex());
+        context.getBacklogBudget().trackLog(partition, storage.getMutationLog());
+        storage.setHeaderEncoder(this::encodeHeader);
+    }
+
+    /** Reads the header from storage, after a snapshot replaced the partition or it was cleared. */
+    public void reloadHeader() {
+        fragments.clear();
+        unstoredView.clear();
+        unstoredDocument = null;
+        byte[] encodedHeader = storage.getHeader();
+        header.copyFrom(new PartitionHeader());
+        long removedSequence = 0;
+        if (encodedHeader.length > 0) {
+            var reader = EntryCodec.readHeader(encodedHeader, header);
+            removedSequence = reader.hasRemaining() ? reader.readVarLong() : estimateRemovedSequence();
+        }
+        changeFeed.resetSequences(header.getValue(HeaderField.CHANGE_SEQUENCE), removedSequence);
+        clock.resetReading(Long.MAX_VALUE);
+    }
+
+    /** Applies a committed entry. The leader that encoded {@code payload} passes its {@code effects} to skip decoding. */
+    public void applyEntry(long index, byte[] payload, @Nullable List<Effect> effects) {
+        long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
+        var reader = EntryCodec.readHeader(payload, header);
+        try {
+            applyEffects(reader, effects);
+            if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
+                storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
+            }
+        } catch (CorruptionException damage) {
+            // The damaged replica still reports and flushes its header, which must match its applied index.
+            EntryCodec.revertHeader(payload, header);
+            throw damage;
+        }
+        clock.applyReading(index);
+        storage.markApplied(index);
+    }
+
+    public ReplicaClock getClock() {
+        return clock;
+    }
+
+    public int getPartition() {
+        return partition;
+    }
+
+    public ShardContext getContext() {
+        return context;
+    }
+
+    public PartitionHeader getHeader() {
+        return header;
+    }
+
+    public EntryFragments getFragments() {
+        return fragments;
+    }
+
+    public PartitionStorage getStorage() {
+        return storage;
+    }
+
+    public RecordTable getTable(Table table) {
+        return storage.getTable(table.getId());
+    }
+
+    public BodyDecoder getBodyDecoder() {
+        return bodyDecoder;
+    }
+
+    public ChangeFeed getChangeFeed() {
+        return changeFeed;
+    }
+
+    // The stored header is the entry that would produce it from an empty partition, then the feed's removed sequence.
+    // Release 0.1.0 ignores that suffix and drops it, so a header that has one accounts for every removal.
+    private byte[] encodeHeader() {
+        var writer = new ByteWriter();
+        EntryCodec.writeEntry(
+                context.getClusterVersion().getActiveVersion(), new PartitionHeader(), header, List.of(), writer);
+        writer.writeVarLong(changeFeed.getRemovedSequence());
+        return writer.toByteArray();
+    }
+
+    // Only a purge or a rebuild removes a key, and then any change may have been its delete.
+    private long estimateRemovedSequence() {
+        boolean mayHaveRemovedKeys =
+                header.getValue(HeaderField.PURGE_FLOOR) > 0 || header.getValue(HeaderField.COPY_START_CHANGE) > 0;
+        return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
+    }
+
+    private void applyEffects(ByteReader reader, @Nullable List<Effect> effects) {
+        if (effects != null) {
+            for (var effect : effects) {
+                applyEffect(effect);
+            }
+        } else {
+            while (reader.hasRemaining()) {
+                applyEncodedEffect(reader);
+            }
+            currentView.clear();
+        }
+        flushUnstoredDocument();
+    }
+
+    /** Applies the next effect. Documents go to storage as the leader encoded them. */
+    private void applyEncodedEffect(ByteReader reader) {
+        int code = reader.readByte();
+        switch (code) {
+            case EntryCodec.LOCAL_WRITE -> {
+                currentView.wrapDocument(reader);
+                long sequence = reader.readVarLong();
+                long createdMillis = reader.readVarLong();
+                putCurrentView();
+                storage.getMutationLog().appendWrite(sequence, unstoredView, createdMillis);
+            }
+            case EntryCodec.REPLICATED_WRITE -> {
+                currentView.wrapDocument(reader);
+                putCurrentView();
+            }
+            case EntryCodec.PUT_METADATA -> {
+                currentView.wrapMetadata(reader);
+                boolean isImport = reader.readBoolean();
+                flushUnstoredDocument();
+                storage.getDocuments().putEncoded(currentView);
+                if (isImport) {
+                    changeFeed.recordChange(currentView, Change.Kind.IMPORT);
+                }
+            }
+            default -> applyEffect(EntryCodec.readEffect(code, reader));
+        }
+    }
+
+    private void putCurrentView() {
+        var view = currentView;
+        if (!unstoredView.isEmpty() && !unstoredView.getKey().equals(view.getKey())) {
+            flushUnstoredDocument();
+        }
+        currentView = unstoredView;
+        unstoredView = view;
+        changeFeed.recordChange(view, view.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
+    }
+
+    private void applyEffect(Effect effect) {
+        if (!(effect instanceof Effect.LocalWrite
+                || effect instanceof Effect.ReplicatedWrite
+                || effect instanceof Effect.SetRecord)) {
+            flushUnstoredDocument();
+        }
+        switch (effect) {
+            case Effect.LocalWrite write -> {
+                putDocument(write.document());
+                storage.getMutationLog().appendMutation(write.toMutation());
+            }
+            case Effect.ReplicatedWrite write -> putDocument(write.document());
+            case Effect.PutMetadata put -> {
+                storage.getDocuments().putMetadata(put.key(), put.metadata());
+                if (put.isImport()) {
+                    changeFeed.recordChange(put.key(), Change.Kind.IMPORT, put.metadata());
+                }
+            }
+            case Effect.RemoveDocument remove -> {
+                storage.getDocuments().removeDocument(remove.key());
+                changeFeed.recordRemoval(remove.changeSequence());
+            }
+            case Effect.AppendMutation append -> storage.getMutationLog().appendMutation(append.mutation());
+            case Effect.ReplaceMutation replace -> storage.getMutationLog().replaceMutation(replace.mutation());
+            case Effect.SetRecord set -> setRecord(set);
+        }
+    }
+
+    private void putDocument(Document document) {
+        if (unstoredDocument != null && !unstoredDocument.key().equals(document.key())) {
+            flushUnstoredDocument();
+        }
+        unstoredDocument = document;
+        changeFeed.recordWrite(document);
+    }
+
+    private void flushUnstoredDocument() {
+        var document = unstoredDocument;
+        if (document != null) {
+            unstoredDocument = null;
+            storage.getDocuments().putDocument(document);
+        }
+        if (!unstoredView.isEmpty()) {
+            try {
+                storage.getDocuments().putEncoded(unstoredView);
+            } finally {
+                unstoredView.clear();
+            }
+        }
+    }
+
+    private void setRecord(Effect.SetRecord set) {
+        var table = storage.getTable(set.tableId());
+        if (set.value() == null) {
+            table.deleteRecord(set.key());
+        } else {
+            table.putRecord(set.key(), set.value());
+        }
+    }
+}

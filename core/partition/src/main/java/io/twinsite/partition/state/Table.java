@@ -1,0 +1,37 @@
+package io.twinsite.partition.state;
+
+/** A partition's record tables, with their stable IDs in the disk format. Earlier releases used IDs 7 and 9. */
+public enum Table {
+    /** Conflict ID to conflict record. */
+    CONFLICTS(0),
+    /** Detection time and conflict ID, without a value. */
+    CONFLICTS_BY_TIME(1),
+    /** One record that lists the purged ranges of the conflict log. */
+    PURGED_RANGES(2),
+    /** Document key to the state of its lock and queue. */
+    LOCKS(3),
+    /** Document key and queue position to deferred write. */
+    QUEUES(4),
+    /** Timestamp and key of each tombstone received from the other site, without a value. */
+    RECEIVED_TOMBSTONES(5),
+    /** Dictionary ID to compression dictionary, and one record that lists the IDs. */
+    DICTIONARIES(6),
+    /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
+    MERGE_VERSIONS(14),
+    /** ID of each inbound stream that the other site has replaced, to its final checkpoint. */
+    REPLACED_STREAMS(13),
+    /** Inbound sequence to the elided write whose body the other site must keep. */
+    MISSING_BODIES(8),
+    /** Site and document key to the version, far in the future, up to which verdicts may be erased. */
+    KEY_VERDICT_FLOORS(15);
+
+    private final int id;
+
+    Table(int id) {
+        this.id = id;
+    }
+
+    public int getId() {
+        return id;
+    }
+}

@@ -1,0 +1,138 @@
+package io.twinsite.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.testing.Reply;
+import io.twinsite.partition.testing.Requests;
+import io.twinsite.partition.testing.TestSite;
+import io.twinsite.partition.testing.TestStream;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a partition keeps, and what it must not keep, of a time that was ahead. */
+class FutureVersionTest {
+    private static final Key KEY = Key.of("pallet");
+    private static final Key OTHER_KEY = Key.of("other");
+    private static final Duration STEP = Duration.ofMinutes(5);
+    private static final Duration RETENTION = Duration.ofSeconds(2);
+
+    private final TestSite east = new TestSite(Site.EAST, TestSite.SETTINGS.withRetentions(RETENTION, null));
+    private final TestSite west = new TestSite(Site.WEST);
+
+    @BeforeEach
+    void writeDocument() {
+        east.confirmTime();
+        east.putDocument(KEY, "first");
+        new TestStream(east, west).deliverAll();
+    }
+
+    @Test
+    void capsArrivalTimeOfQueuedWriteAcrossFailover() {
+        long token = east.lockDocument(KEY);
+        queueWritesInFuture(1);
+
+        east.failOver(0);
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        assertNotInFuture(east.getMetadata(KEY).version());
+        assertThat(east.getBody(KEY)).isEqualTo("queued");
+    }
+
+    @Test
+    void givesLosersDistinctVersionsBelowHolderAfterTwoReturns() {
+        long token = east.lockDocument(KEY);
+        queueWritesInFuture(3);
+        east.executeRequest(Requests.createPut(KEY, "between"));
+        queueWritesInFuture(3);
+
+        var holderVersion = east.executeRequest(Requests.createPut(KEY, "holder", Condition.ofCas(token)))
+                .getWritten()
+                .version();
+
+        assertNotInFuture(holderVersion);
+        assertThat(east.listConflicts())
+                .map(ConflictRecord::loserVersion)
+                .hasSize(7)
+                .doesNotHaveDuplicates()
+                .allMatch(holderVersion::isNewerThan);
+    }
+
+    @Test
+    void keepsFutureCasOfPurgedTombstoneOutOfVersions() {
+        east.stepWallClocks(STEP);
+        long importCas = east.executeRequest(Requests.createImport(KEY, null, Condition.EXISTS))
+                .getWritten()
+                .cas();
+        east.stepWallClocks(STEP.negated());
+        west.deleteDocument(KEY);
+        new TestStream(west, east).deliverAll();
+        east.runFor(RETENTION.multipliedBy(2));
+        assertThat(east.getStatus().tombstoneCount()).isZero();
+
+        var written = east.putDocument(KEY, "again");
+
+        assertThat(written.cas()).isGreaterThan(importCas + 1);
+        assertNotInFuture(written.version());
+    }
+
+    @Test
+    void erasesOnlyItsOwnVerdictWhenFutureLoserIsPurged() {
+        west.stepWallClocks(STEP);
+        east.stepWallClocks(STEP.plusSeconds(1));
+        var applied = west.putDocument(OTHER_KEY, "applied").version();
+        west.putDocument(OTHER_KEY, "successor");
+        var loser = west.putDocument(KEY, "loser").version();
+        east.putDocument(KEY, "winner");
+        east.stepWallClocks(STEP.negated());
+        new TestStream(west, east).deliverAll();
+
+        east.getPartition().purgeConflicts(ConflictFilter.ALL, new Reply());
+        east.runFor(RETENTION.multipliedBy(2));
+
+        assertThat(east.getQueries().findVerdict(KEY, loser, 3)).isEqualTo(Verdict.UNKNOWN);
+        assertThat(east.getQueries().findVerdict(OTHER_KEY, applied, 3)).isEqualTo(Verdict.APPLIED);
+        east.runFor(STEP.plus(RETENTION));
+        assertThat(east.getQueries().findVerdict(KEY, loser, 3)).isEqualTo(Verdict.UNKNOWN);
+    }
+
+    @Test
+    void countsFutureVersionsAcrossFailoverUntilTheirTimeArrives() {
+        assertThat(east.getPartition().getFutureVersionCount()).isZero();
+        west.stepWallClocks(STEP);
+        west.putDocument(OTHER_KEY, "first");
+        west.putDocument(OTHER_KEY, "second");
+        new TestStream(west, east).deliverAll();
+
+        east.failOver(0);
+
+        assertThat(east.getPartition().getFutureVersionCount()).isNull();
+        east.runFor(Duration.ofSeconds(2));
+        assertThat(east.getPartition().getFutureVersionCount()).isOne();
+        east.runFor(STEP);
+        assertThat(east.getPartition().getFutureVersionCount()).isZero();
+    }
+
+    private void queueWritesInFuture(int writeCount) {
+        east.stepWallClocks(STEP);
+        for (int index = 0; index < writeCount; index++) {
+            east.executeRequest(Requests.createPut(KEY, "queued"));
+        }
+        east.stepWallClocks(STEP.negated());
+        east.runFor(Duration.ofSeconds(2));
+    }
+
+    private void assertNotInFuture(Version version) {
+        assertThat(version.timestamp())
+                .isLessThan(
+                        east.getContext().getWallNanos() + Duration.ofMillis(1).toNanos());
+    }
+}

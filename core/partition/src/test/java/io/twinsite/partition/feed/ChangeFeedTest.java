@@ -1,0 +1,113 @@
+package io.twinsite.partition.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.testing.Requests;
+import io.twinsite.partition.testing.TestSite;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChangeFeedTest {
+    private static final Key KEY = Key.of("pallet-7");
+
+    private final TestSite east = new TestSite(Site.EAST);
+
+    @Test
+    void resumesInOrderAfterFailover() {
+        east.putDocument(KEY, "a");
+        east.executeRequest(Requests.createImport(KEY, null, Condition.EXISTS));
+        east.deleteDocument(KEY);
+        var firstPage = east.getQueries().readChanges(ChangeCursor.START, 1);
+
+        east.failOver(0);
+        var secondPage = east.getQueries().readChanges(firstPage.nextCursor(), 10);
+
+        assertThat(firstPage.changes()).extracting(Change::kind).containsExactly(Change.Kind.PUT);
+        assertThat(secondPage.changes())
+                .extracting(Change::kind)
+                .containsExactly(Change.Kind.IMPORT, Change.Kind.DELETE);
+        assertThat(secondPage.hasMore()).isFalse();
+    }
+
+    @Test
+    void publishesSequenceOfLatestCommittedChange() {
+        var view = east.getQueries().getChangeSequenceView();
+        east.putDocument(KEY, "a");
+        east.submitRequest(Requests.createImport(KEY, null, Condition.EXISTS));
+        assertThat(view.getAsLong()).isOne();
+
+        east.runUntilIdle();
+        assertThat(view.getAsLong()).isEqualTo(2);
+
+        east.flushEngines();
+        east.restartReplicas();
+        assertThat(east.getQueries().getChangeSequenceView().getAsLong()).isEqualTo(2);
+    }
+
+    @Test
+    void deliversLatestChangeOfEveryKeyToOldCursorWhileWritesContinue() {
+        east.putDocument(KEY, "before the cursor");
+        var cursor = east.getQueries().getEndCursor();
+        var expectedCasByKey = new HashMap<Key, Long>();
+        var random = new SplittableRandom(1);
+        Runnable writeRandomKey = () -> {
+            var key = Key.of("key-" + random.nextInt(300));
+            expectedCasByKey.put(key, east.putDocument(key, "a").cas());
+        };
+        for (int count = 0; count < 1000; count++) {
+            writeRandomKey.run();
+        }
+
+        var deliveredCasByKey = new HashMap<Key, Long>();
+        assertThat(east.getQueries().readChanges(cursor, 10).nextCursor().isScanning())
+                .isTrue();
+        ChangePage page;
+        do {
+            writeRandomKey.run();
+            page = east.getQueries().readChanges(cursor, 10);
+            page.changes().forEach(change -> deliveredCasByKey.put(change.key(), change.cas()));
+            cursor = ChangeCursor.parse(page.nextCursor().toString());
+        } while (page.hasMore());
+
+        assertThat(deliveredCasByKey).isEqualTo(expectedCasByKey);
+    }
+
+    @Test
+    void reportsEveryWriteAsCoalescedPutIfImportsFollowDuringScan() {
+        var keys = IntStream.range(0, 1000)
+                .mapToObj(index -> Key.of("key-" + index))
+                .toList();
+        keys.forEach(key -> east.putDocument(key, "a"));
+        var page = east.getQueries().readChanges(ChangeCursor.START, 5);
+        var changes = new ArrayList<>(page.changes());
+
+        keys.subList(0, 20).forEach(key -> east.executeRequest(Requests.createImport(key, null, Condition.EXISTS)));
+        while (page.hasMore()) {
+            page = east.getQueries()
+                    .readChanges(ChangeCursor.parse(page.nextCursor().toString()), 5);
+            changes.addAll(page.changes());
+        }
+        east.executeRequest(Requests.createImport(keys.getFirst(), null, Condition.EXISTS));
+
+        assertThat(changes).allMatch(change -> change.kind() == Change.Kind.PUT && change.coalesced());
+        assertThat(changes).extracting(Change::key).containsAll(keys);
+        assertThat(east.getQueries().readChanges(page.nextCursor(), 5).changes())
+                .singleElement()
+                .matches(change -> change.kind() == Change.Kind.IMPORT && !change.coalesced());
+    }
+
+    @Test
+    void rejectsMalformedCursor() {
+        assertThatThrownBy(() -> ChangeCursor.parse("1-2-zz")).hasMessageContaining("cursor=1-2-zz");
+    }
+}

@@ -1,0 +1,76 @@
+package io.twinsite.partition.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.testing.TestSite;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Release 0.1.0 neither logs nor stores the change sequences of the tombstones that it removes. */
+class ReleasedFormatTest {
+    private static final long CHANGE_SEQUENCE = 40;
+
+    private final TestSite site = new TestSite(Site.EAST);
+
+    @ParameterizedTest
+    @CsvSource({"PURGE_FLOOR,40", "COPY_START_CHANGE,40", "DOCUMENT_COUNT,0"})
+    void assumesEveryChangeWasRemovedOnlyIfHeaderShowsPurgeOrRebuild(HeaderField field, long expectedSequence) {
+        var state = openReleasedState(field);
+
+        assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(expectedSequence);
+    }
+
+    @Test
+    void assumesReleasedLeaderRemovedLatestChange() {
+        var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
+
+        // Format version, no header difference, REMOVE_DOCUMENT, key "k".
+        state.applyEntry(2, HexFormat.of().parseHex("01" + "00" + "04" + "016b"), null);
+
+        assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(CHANGE_SEQUENCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,010004016B", "2,02000D016B07"})
+    void encodesRemovalInFormatOfActiveVersion(int formatVersion, String expectedHex) {
+        byte[] entry =
+                encodeEntry(formatVersion, new PartitionHeader(), List.of(new Effect.RemoveDocument(Key.of("k"), 7)));
+
+        assertThat(entry).asHexString().isEqualTo(expectedHex);
+    }
+
+    /** The first entry is of release 0.1.1, in which a record of table 9 precedes the removal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"010006090008000000000000000704016B", "02000D016B07"})
+    void readsChangeSequenceOfRemoval(String entryHex) {
+        var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
+
+        state.applyEntry(2, HexFormat.of().parseHex(entryHex), null);
+
+        assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(7);
+    }
+
+    private AppliedState openReleasedState(HeaderField nonZeroField) {
+        var header = new PartitionHeader();
+        header.setValue(HeaderField.CHANGE_SEQUENCE, CHANGE_SEQUENCE);
+        header.setValue(nonZeroField, 1);
+        var storage = site.getContext().getStorage().getPartition(0);
+        storage.setHeaderEncoder(() -> encodeEntry(ClusterVersion.V1, header, List.of()));
+        storage.markApplied(1);
+        return new AppliedState(0, site.getContext());
+    }
+
+    private static byte[] encodeEntry(int formatVersion, PartitionHeader header, List<Effect> effects) {
+        var writer = new ByteWriter();
+        EntryCodec.writeEntry(formatVersion, new PartitionHeader(), header, effects, writer);
+        return writer.toByteArray();
+    }
+}

@@ -1,0 +1,466 @@
+package io.twinsite.raft;
+
+import io.twinsite.raft.Message.LeaderQuery;
+import io.twinsite.raft.Message.NotLeader;
+import io.twinsite.raft.Message.Report;
+import io.twinsite.raft.Message.ReportRequest;
+import io.twinsite.raft.Message.VoteGranted;
+import io.twinsite.raft.Message.VoteRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Routes one group's messages, peer events and timers to its roles, and switches between them. */
+final class RaftGroup implements ReplicatedLog {
+    final Replica replica;
+    final Recovery recovery;
+    final Follower follower;
+    final Election election;
+    private final RaftContext shard;
+    private final LocalRebuild localRebuild;
+    private final Runnable progressListener = this::onLogProgress;
+    private @Nullable Leader leader;
+    private @Nullable Long firstFollowedMillis;
+
+    /** Whether a bootstrap is not yet durable. Until it is, its term must not reach another replica. */
+    private boolean isAwaitingSync;
+
+    private boolean hasBootstrappedSinceBoot;
+
+    RaftGroup(int groupId, RaftContext shard) {
+        this.shard = shard;
+        this.replica = new Replica(groupId, shard, shard.host.openStateMachine(groupId, this));
+        this.recovery = new Recovery(replica, this::isAuthoritative);
+        this.follower = new Follower(replica, recovery);
+        this.localRebuild = new LocalRebuild(replica, follower.snapshots);
+        this.election = new Election(replica, recovery, this::becomeLeader);
+        markDirty();
+    }
+
+    @Override
+    public long propose(byte[] payload) {
+        Leader acquiredLeader = requireAcquiredLeader();
+        // The operation that met the damage may have left half of its effects in the payload.
+        return replica.isDamaged() ? 0 : acquiredLeader.appendEntry(LogEntry.COMMAND, payload);
+    }
+
+    @Override
+    public void requestReadIndex(ReadIndexCallback callback) {
+        requireAcquiredLeader().reads.addRequest(replica.getCommitIndex(), callback);
+        markDirty();
+    }
+
+    @Override
+    public boolean isTransferringLeadership() {
+        return leader != null && leader.transfer.isActive();
+    }
+
+    @Override
+    public boolean isProofRequired() {
+        return Bootstrap.isProofRequired(replica);
+    }
+
+    @Override
+    public long getRecoveryEpoch() {
+        return RecoveryEpochs.getEpoch(replica.getTerm());
+    }
+
+    @Override
+    public long getMillisSinceFirstLeader() {
+        return firstFollowedMillis == null ? 0 : shard.getNowMillis() - firstFollowedMillis;
+    }
+
+    @Override
+    public long getRecoveredIndex() {
+        return replica.log.getRecoveredIndex();
+    }
+
+    @Override
+    public void reportDamage(String cause) {
+        replica.markStateUnreadable(cause);
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return replica.isDamaged();
+    }
+
+    @Nullable
+    Leader getLeader() {
+        return leader;
+    }
+
+    int getLeaderId() {
+        return leader != null ? shard.nodeId : follower.getLeaderId();
+    }
+
+    /** Returns whether the replica has no part in its group, and only answers requests. */
+    boolean isRemoved() {
+        return getLeaderId() == 0
+                && !isMember()
+                && !(replica.hasData() && replica.getMemberships().isKnown());
+    }
+
+    void markDirty() {
+        shard.dirtyGroups.add(replica.groupId);
+    }
+
+    void receive(Peer sender, Envelope envelope) {
+        if (isAwaitingSync || follower.snapshots.isFinishing()) {
+            return;
+        }
+        markDirty();
+        if (replica.isForeignHistory(envelope.historyId())) {
+            receiveForeignMessage(sender, envelope);
+        } else {
+            receiveMessage(sender, envelope.term(), envelope.message());
+        }
+    }
+
+    /** Only reports pass between two histories, until this replica joins the sender's. */
+    private void receiveForeignMessage(Peer sender, Envelope envelope) {
+        Message message = envelope.message();
+        if (replica.getHistoryId() == Replica.NO_HISTORY) {
+            joinHistory(sender, envelope);
+        } else if (message instanceof Report report) {
+            recordReport(sender, envelope.historyId(), report);
+            if (mustJoinHistory(envelope.term(), report)) {
+                joinHistory(sender, envelope);
+            }
+        } else if (message instanceof ReportRequest) {
+            recovery.sendReport(sender);
+        } else if (message instanceof Message.Request) {
+            replica.send(sender, new ReportRequest());
+        }
+    }
+
+    private boolean mustJoinHistory(long term, Report report) {
+        if (!report.isAuthoritative()) {
+            return replica.isEmpty() && report.diskState() != DiskState.UNINITIALIZED;
+        }
+        // If both histories have a quorum, the higher term wins, as it does in routing and placement.
+        return term > replica.getTerm() || (getLeaderId() == 0 && recovery.canAbandonHistory());
+    }
+
+    private void joinHistory(Peer sender, Envelope envelope) {
+        resetReplica();
+        election.forgetVote();
+        replica.replaceHistory(envelope.historyId());
+        receiveMessage(sender, envelope.term(), envelope.message());
+    }
+
+    private void receiveMessage(Peer sender, long term, Message message) {
+        if (term > replica.getTerm()) {
+            advanceTerm(term);
+        }
+        boolean isValidInAnyTerm = message instanceof ReportRequest
+                || (message instanceof Report && RecoveryEpochs.isSameEpoch(term, replica.getTerm()));
+        if (term == replica.getTerm() || isValidInAnyTerm) {
+            dispatchMessage(sender, message);
+            onLogProgress();
+        } else if (message instanceof Message.Request) {
+            describeLeadership(sender);
+        }
+    }
+
+    void onPeerEvent(Peer peer, Peer.Event event) {
+        if (leader != null) {
+            leader.onPeerEvent(peer, event);
+        } else if (event == Peer.Event.REACHABLE) {
+            recovery.expediteRequests();
+        } else if (peer.nodeId == follower.getLeaderId() && event == Peer.Event.FRAME_LOST) {
+            follower.queryLeader();
+        } else if (peer.nodeId == follower.getLeaderId()) {
+            forgetLeader(0);
+        }
+        markDirty();
+    }
+
+    /** Runs the timers, and returns whether the group needs further ticks. */
+    boolean tick() {
+        if (isAwaitingSync) {
+            return true;
+        }
+        if (replica.hasApplicableEntries() && !tryDelayApply()) {
+            onLogProgress();
+            markDirty();
+        }
+        if (leader != null && leader.mustStepDown()) {
+            forgetLeader(0);
+        }
+        if (leader != null) {
+            return leader.tick();
+        }
+        if (replica.isDamaged() && !replica.hasData() && !follower.snapshots.isActive()) {
+            replica.discardData();
+        }
+        localRebuild.tick();
+        boolean hasLeader = follower.getLeaderId() != 0;
+        boolean needsReports = hasLeader ? recovery.isRecovering() || replica.isMembershipUncertain() : !isRemoved();
+        if (needsReports) {
+            recovery.requestReports();
+        }
+        if (!hasLeader) {
+            election.tick();
+        }
+        return follower.tick() || needsReports;
+    }
+
+    void flush() {
+        if (leader != null && replica.isDamaged() && leader.isAcquired()) {
+            forgetLeader(0);
+        }
+        if (leader != null) {
+            leader.flush();
+            int successorId = leader.getReadySuccessorId();
+            if (successorId != 0) {
+                forgetLeader(successorId);
+            }
+        }
+        follower.flush();
+        replica.log.watchDurability(progressListener);
+    }
+
+    void compactLog(long durableIndex, boolean isForced) {
+        if (replica.isMembershipUncertain()) {
+            return;
+        }
+        // Without a leader to replace the state, the unapplied entries may be the last copy.
+        if (replica.isDamaged() && isForced && leader == null && follower.getLeaderId() != 0) {
+            replica.log.compactThrough(replica.getCommitIndex());
+        }
+        long index = Math.min(durableIndex, Math.min(replica.getAppliedIndex(), replica.getCommitIndex()));
+        replica.log.compactThrough(leader == null || isForced ? index : Math.min(index, leader.getCompactionLimit()));
+    }
+
+    void forceRecovery(List<Integer> survivors) {
+        Membership membership = Bootstrap.createMembership(replica, survivors);
+        if (follower.snapshots.isFinishing()) {
+            throw new IllegalStateException("a snapshot import is finishing, try again: groupId=" + replica.groupId);
+        }
+        forgetLeader(0);
+        follower.snapshots.abortImport();
+        if (replica.isDamaged()) {
+            replica.abandonRepair();
+        }
+        Bootstrap.startEpoch(replica, membership);
+        completeBootstrap();
+    }
+
+    private boolean isAuthoritative() {
+        return leader != null || (hasBootstrappedSinceBoot && replica.getDiskState() == DiskState.BOOTSTRAPPING);
+    }
+
+    private void completeBootstrap() {
+        hasBootstrappedSinceBoot = true;
+        recovery.trustDisk();
+        election.schedulePreVote();
+        isAwaitingSync = true;
+        long bootstrapTerm = replica.getTerm();
+        shard.durability.runWhenDurable(() -> isAwaitingSync = replica.getTerm() != bootstrapTerm);
+    }
+
+    private void dispatchMessage(Peer sender, Message message) {
+        switch (message) {
+            case Message.FromLeader fromLeader -> onLeaderMessage(sender, fromLeader);
+            case Message.ToLeader toLeader -> {
+                if (leader != null) {
+                    leader.receive(sender, toLeader);
+                }
+            }
+            case LeaderQuery() -> describeLeadership(sender);
+            case NotLeader(int successorId) -> {
+                if (sender.nodeId == follower.getLeaderId()) {
+                    forgetLeader(successorId);
+                }
+            }
+            case VoteRequest request -> onVoteRequest(sender, request);
+            case VoteGranted granted -> {
+                recovery.reports.removeReport(sender.nodeId); // It may predate the end of the voter's recovery.
+                election.onVoteGranted(sender, granted);
+            }
+            case ReportRequest() -> {
+                recovery.sendReport(sender);
+                if (leader != null) {
+                    leader.requestProbe(sender);
+                }
+            }
+            case Report report -> onReport(sender, report);
+        }
+    }
+
+    private void onLeaderMessage(Peer sender, Message.FromLeader message) {
+        if (leader != null) {
+            throw new IllegalStateException("two leaders in one term: groupId=%d, term=%d, otherLeaderId=%d"
+                    .formatted(replica.groupId, replica.getTerm(), sender.nodeId));
+        }
+        if (replica.getMemberships().isKnown()) {
+            election.onLeaderKnown();
+            if (firstFollowedMillis == null) {
+                firstFollowedMillis = shard.getNowMillis();
+            }
+            follower.receive(sender, message);
+        } else {
+            // Invariant: a replica that holds data knows whom to ask whether it has been removed.
+            replica.send(sender, new ReportRequest());
+        }
+    }
+
+    private void onVoteRequest(Peer candidate, VoteRequest request) {
+        if (leader != null) {
+            describeLeadership(candidate);
+        } else if (recovery.isRecovering()) {
+            // After the loss of a disk, the candidate may be the only member that this replica knows of.
+            replica.send(candidate, new ReportRequest());
+        } else if (follower.getLeaderId() == 0) {
+            election.onVoteRequest(candidate, request);
+        }
+    }
+
+    private void onReport(Peer sender, Report report) {
+        if (leader != null) {
+            return;
+        }
+        recordReport(sender, replica.getHistoryId(), report);
+        // A new learner is in no membership of its own log yet, so only its leader can declare it removed.
+        boolean mayDeclareRemoval = follower.getLeaderId() == 0 || follower.getLeaderId() == sender.nodeId;
+        boolean isExcluded =
+                report.memberships().isKnown() && !report.memberships().hasMember(shard.nodeId);
+        if (mayDeclareRemoval && isExcluded && !isMember()) {
+            forgetLeader(0);
+            discardData();
+        } else if (follower.getLeaderId() == 0) {
+            discardSupersededPromotion(sender.nodeId, report);
+        }
+    }
+
+    /**
+     * A learner with entries of a later term cannot campaign, and refuses the vote that a log with its promotion may need.
+     * Its log holds everything committed before that term, so a promotion that it lacks can be discarded, as that term's
+     * leader would have done.
+     */
+    private void discardSupersededPromotion(int senderId, Report report) {
+        MembershipHistory reported = report.memberships();
+        if (report.last().term() <= replica.log.getLastPosition().term()
+                || reported.getLatest().isVoter(senderId)) {
+            return;
+        }
+        for (MembershipRecord record : replica.getMemberships().pending()) {
+            boolean isSuperseded =
+                    record.position().isAfter(reported.committed().position())
+                            && !reported.pending().contains(record);
+            if (isSuperseded
+                    && record.membership().isVoter(senderId)
+                    && replica.tryTruncateLog(record.position().index())) {
+                election.abandonCampaign(); // Its votes were granted to the longer log.
+                return;
+            }
+        }
+    }
+
+    private void recordReport(Peer sender, long historyId, Report report) {
+        boolean wasRecovering = recovery.isRecovering();
+        recovery.onReport(sender.nodeId, historyId, report);
+        if (recovery.mustStartHistory()) {
+            Bootstrap.startHistory(replica);
+            completeBootstrap();
+        } else if (wasRecovering && !recovery.isRecovering()) {
+            election.scheduleFirstPreVote();
+            follower.queryLeader();
+        }
+    }
+
+    private void describeLeadership(Peer peer) {
+        if (leader == null) {
+            replica.send(peer, new NotLeader(0));
+        } else if (!leader.requestProbe(peer)) {
+            recovery.sendReport(peer);
+        }
+    }
+
+    private void advanceTerm(long term) {
+        forgetLeader(0);
+        election.abandonCampaign();
+        if (!RecoveryEpochs.isSameEpoch(term, replica.getTerm())) {
+            // A forced recovery elsewhere may have dropped entries that this replica has applied.
+            resetReplica();
+        }
+        replica.setTerm(term);
+    }
+
+    private void resetReplica() {
+        forgetLeader(0);
+        election.abandonCampaign();
+        recovery.markDiskUnverified();
+        discardData();
+    }
+
+    private void discardData() {
+        follower.snapshots.abortImport();
+        if (replica.hasData()) {
+            replica.discardData();
+        }
+    }
+
+    private void becomeLeader() {
+        follower.snapshots.abortImport();
+        leader = new Leader(replica, recovery);
+    }
+
+    /** Steps down or stops following. {@code successorId} is the node that the leader hands over to, or 0. */
+    private void forgetLeader(int successorId) {
+        if (getLeaderId() == 0) {
+            return;
+        }
+        Leader formerLeader = leader;
+        leader = null;
+        if (formerLeader != null) {
+            formerLeader.stepDown(successorId);
+        } else {
+            follower.stopFollowing();
+        }
+        recovery.postponeRequests();
+        election.onLeaderLost(successorId);
+    }
+
+    /** Commits, applies and evicts whatever the last message or log batch made possible. */
+    private void onLogProgress() {
+        if (leader != null) {
+            leader.onLogProgress();
+        } else if (!tryDelayApply()) {
+            applyAsFollower();
+        }
+    }
+
+    private boolean tryDelayApply() {
+        boolean isDelayed = leader == null && replica.mayDelayApply();
+        if (isDelayed) {
+            shard.applyQueue.addGroup(replica.groupId, shard.getNowMillis());
+        }
+        return isDelayed;
+    }
+
+    /** Applies the entries that waited in the {@link ApplyQueue}. */
+    void applyDelayedEntries() {
+        if (leader == null && !isAwaitingSync) {
+            applyAsFollower();
+        }
+    }
+
+    private void applyAsFollower() {
+        replica.applyCommittedEntries(shard.followerReplayBytes);
+        boolean isReplayBehind = replica.hasApplicableEntries() && !shard.cacheBytes.isAvailable();
+        replica.log.evictThrough(isReplayBehind ? replica.getCommitIndex() : replica.getAppliedIndex());
+    }
+
+    private boolean isMember() {
+        return replica.getMemberships().hasMember(shard.nodeId);
+    }
+
+    private Leader requireAcquiredLeader() {
+        if (leader == null || !leader.isAcquired()) {
+            throw new IllegalStateException(
+                    "replica does not lead: groupId=%d, leaderId=%d".formatted(replica.groupId, getLeaderId()));
+        }
+        return leader;
+    }
+}

@@ -1,0 +1,182 @@
+package io.twinsite.raft;
+
+import io.twinsite.raft.Message.Report;
+import io.twinsite.raft.Message.ReportRequest;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The restarted-replica rule. An old copy of a disk looks like a good one, so after every boot a replica neither votes
+ * nor counts toward a quorum until a leader admits it, or until every other replica has reported. Reports do not
+ * suffice for a replica that knows that it has lost its data.
+ *
+ * <p>Frames carry the receiver's boot nonce, so every report and admission seen here was made after this boot.
+ * verification/models/restarted-replica checks the rule, and shows what breaks without each of its conditions.
+ */
+final class Recovery {
+    private static final int EMPTY_GROUP_POLLS_PER_TIMEOUT = 4;
+
+    final ReportTable reports;
+    private final Replica replica;
+    private final RaftContext shard;
+    private final BooleanSupplier isAuthoritative;
+    private boolean isRecovering = true;
+    private long nextRequestMillis;
+
+    /** The highest term in which this replica may have voted before its boot. */
+    private long termFloor;
+
+    /** No entry after this position can have been committed with an acknowledgement that this replica has forgotten. */
+    private LogPosition logFloor = LogPosition.ZERO;
+
+    Recovery(Replica replica, BooleanSupplier isAuthoritative) {
+        this.replica = replica;
+        this.shard = replica.shard;
+        this.reports = new ReportTable(replica);
+        this.isAuthoritative = isAuthoritative;
+    }
+
+    boolean isRecovering() {
+        return isRecovering;
+    }
+
+    boolean permitsVote(long term, LogPosition candidateLast) {
+        return !isRecovering && term > termFloor && !logFloor.isAfter(candidateLast);
+    }
+
+    /** Ends recovery without a log floor, because the local log is known to be complete. */
+    void trustDisk() {
+        endRecovery(LogPosition.ZERO);
+        reports.clearReports();
+    }
+
+    /** Restarts recovery as an empty replica. Call it before discarding the data. */
+    void markDiskUnverified() {
+        replica.setInitialized(false);
+        isRecovering = true;
+        reports.clearReports();
+        expediteRequests();
+    }
+
+    void expediteRequests() {
+        nextRequestMillis = 0;
+    }
+
+    /** Leaves time for an ordinary election, which needs no reports. */
+    void postponeRequests() {
+        if (!isRecovering) {
+            reports.clearReports();
+            nextRequestMillis = shard.getNowMillis() + shard.settings.electionTimeoutMillis();
+        }
+    }
+
+    /**
+     * Polls the other replicas. A replica without a leader also polls after recovery, which tells it of its removal, of
+     * a leader that it cannot see, and of a log floor that no log reaches any more.
+     */
+    void requestReports() {
+        if (shard.getNowMillis() >= nextRequestMillis) {
+            // An empty group is started by a report that arrives once the host has found no holder.
+            nextRequestMillis = shard.getNowMillis()
+                    + (reports.isGroupEmpty()
+                            ? shard.settings.electionTimeoutMillis() / EMPTY_GROUP_POLLS_PER_TIMEOUT
+                            : shard.settings.electionTimeoutMillis());
+            for (int nodeId : reports.findRequiredNodes()) {
+                replica.send(shard.peers.openPeer(nodeId), new ReportRequest());
+            }
+        }
+    }
+
+    void sendReport(Peer peer) {
+        MembershipHistory memberships = replica.getMemberships().withCommitted(replica.getCommittedRecord());
+        replica.sendWhenDurable(
+                peer,
+                new Report(
+                        replica.log.getLastPosition(),
+                        memberships,
+                        isExcludedFromLogFloor() ? DiskState.UNINITIALIZED : replica.getDiskState(),
+                        isRecovering,
+                        isAuthoritative.getAsBoolean()));
+    }
+
+    /** Handles a report. Unless it is of another history, this replica has already adopted its term. */
+    void onReport(int senderId, long historyId, Report report) {
+        SortedSet<Integer> previouslyRequired = reports.findRequiredNodes();
+        reports.putReport(senderId, historyId, report);
+        if (!replica.isForeignHistory(historyId) && isOfCurrentEpoch(report.memberships())) {
+            replica.adoptCommitted(report.memberships().committed());
+        }
+        List<Integer> missingNodes = reports.findMissingNodes();
+        if (!previouslyRequired.containsAll(missingNodes)) {
+            expediteRequests();
+        }
+        if (!missingNodes.isEmpty() || !isOfCurrentEpoch(replica.getMemberships())) {
+            return;
+        }
+        LogPosition floor = reports.computeLogFloor();
+        if (isRecovering && canRecoverByReports()) {
+            endRecovery(floor);
+        } else if (!isRecovering && logFloor.isAfter(floor)) {
+            // Any complete set of reports gives a valid floor, and the entries of the old one may be overwritten.
+            logFloor = floor;
+        }
+    }
+
+    /**
+     * Returns whether this replica is recovering and has nobody to ask. Its disk may predate the members that joined it
+     * since, so it stays blocked until a leader admits it or an operator forces a recovery.
+     */
+    boolean isBlockedAsSoleMember() {
+        return isRecovering
+                && isOfCurrentEpoch(replica.getMemberships())
+                && reports.findRequiredNodes().isEmpty();
+    }
+
+    /** Returns whether the group is at its first boot, and this replica is the one to start it. */
+    boolean mustStartHistory() {
+        MembershipHistory memberships = replica.getMemberships();
+        return memberships.isKnown()
+                && Bootstrap.selectFirstLeader(memberships.getLatest()) == shard.nodeId
+                && reports.isGroupEmpty()
+                && shard.host.findPossibleHolders(replica.groupId).isEmpty();
+    }
+
+    /** Returns whether this replica has nothing to lose, or evidence that its history cannot elect a leader. */
+    boolean canAbandonHistory() {
+        return replica.getDiskState() == DiskState.UNINITIALIZED
+                || !replica.getMemberships().hasMember(shard.nodeId)
+                || isBlockedAsSoleMember()
+                || reports.isMajorityLost()
+                || (isRecovering && reports.hasNewerHistory());
+    }
+
+    /**
+     * Returns whether the others must not wait for this log, because this replica cannot supply it. With a membership that
+     * no report has confirmed it cannot campaign, but its log stays in the floor while no other reaches its applied index.
+     */
+    private boolean isExcludedFromLogFloor() {
+        return replica.lacksEntry()
+                || (replica.isMembershipUncertain()
+                        && reports.findMissingNodes().isEmpty()
+                        && reports.computeLogFloor().index() >= replica.getAppliedIndex());
+    }
+
+    private boolean canRecoverByReports() {
+        return !reports.needsAdmission(replica.getDiskState())
+                && !isBlockedAsSoleMember()
+                && !reports.hasNewerHistory();
+    }
+
+    private boolean isOfCurrentEpoch(MembershipHistory memberships) {
+        return memberships.isKnown()
+                && RecoveryEpochs.isSameEpoch(memberships.committed().position().term(), replica.getTerm());
+    }
+
+    private void endRecovery(LogPosition floor) {
+        replica.setInitialized(true);
+        isRecovering = false;
+        termFloor = replica.getTerm();
+        logFloor = floor;
+    }
+}

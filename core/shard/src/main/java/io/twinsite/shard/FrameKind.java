@@ -1,0 +1,42 @@
+package io.twinsite.shard;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MalformedDataException;
+
+/** Selects the receiver of a node-to-node frame. The codes are part of the wire format. */
+public enum FrameKind {
+    RAFT(1),
+    STREAM(2),
+    ANNOUNCEMENT(3),
+    RPC_REQUEST(4),
+    RPC_RESPONSE(5),
+    SPACE_REPORT(6),
+    RECORD_REPAIR(7),
+    RUNNING_TIME(9);
+
+    private static final FrameKind[] KINDS = values();
+
+    private final int code;
+
+    FrameKind(int code) {
+        this.code = code;
+    }
+
+    public static FrameKind fromCode(int code) {
+        for (FrameKind kind : KINDS) {
+            if (kind.code == code) {
+                return kind;
+            }
+        }
+        throw new MalformedDataException("unknown frame kind: code=" + code);
+    }
+
+    /** Returns the cluster version that introduced this kind. */
+    public int getFirstVersion() {
+        return code <= RPC_RESPONSE.code ? ClusterVersion.V1 : ClusterVersion.V2;
+    }
+
+    public int getCode() {
+        return code;
+    }
+}

@@ -1,0 +1,387 @@
+package io.twinsite.shard;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.NodeClock;
+import io.twinsite.model.Site;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.raft.Membership;
+import io.twinsite.raft.MultiRaft;
+import io.twinsite.raft.RaftHost;
+import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.raft.StateMachine;
+import io.twinsite.replicator.Replicator;
+import io.twinsite.shard.clock.ClockExchange;
+import io.twinsite.shard.clock.SiteClock;
+import io.twinsite.shard.repair.RecordRepairer;
+import io.twinsite.shard.replication.PartitionChangeSource;
+import io.twinsite.shard.replication.PartitionTargetStore;
+import io.twinsite.shard.routing.Announcement;
+import io.twinsite.shard.routing.LeaderAnnouncer;
+import io.twinsite.shard.space.SiteSpace;
+import io.twinsite.shard.space.SpaceAdmission;
+import io.twinsite.shard.space.SpaceLevel;
+import io.twinsite.shard.space.SpaceReport;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.DocumentTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's replicas of the partitions {@code p} with {@code p % shardCount == shardIndex}, and their replicator.
+ *
+ * <p>One thread owns a shard and runs it in turns: it delivers requests, frames, sync completions and ticks, then calls
+ * {@link #flush}, which batches everything that they caused.
+ */
+public final class Shard implements AutoCloseable {
+    public static final int TICK_INTERVAL_MILLIS = 10;
+
+    private final int shardIndex;
+    private final ShardSettings settings;
+    private final NodeClock clock;
+    private final @Nullable Partition[] partitions;
+    private final Replicator replicator;
+    private final ShardContext storeContext;
+    private final MultiRaft raft;
+    private final ShardPersistence persistence;
+    private final LeaderAnnouncer announcer;
+    private final SiteClock siteClock;
+    private final ClockExchange clockExchange;
+    private final SiteSpace siteSpace;
+    private final SpaceAdmission spaceAdmission;
+    private final RecordRepairer recordRepairer;
+    private final DamageBarrier damageBarrier;
+    private IntFunction<List<Integer>> holderFinder = _ -> List.of();
+    private boolean isDrained;
+
+    public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
+        this.shardIndex = shardIndex;
+        this.settings = settings;
+        this.clock = environment.clock();
+        Site site = settings.self().site();
+        ShardTransport transport = environment.transport();
+        partitions = new Partition[settings.partitionCount()];
+        announcer = new LeaderAnnouncer(
+                settings.self(), clock, transport, environment.leaders(), environment.clusterVersion());
+        siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
+        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, environment);
+        replicator = new Replicator(
+                site,
+                settings.partitionCount(),
+                settings.replicator(),
+                clock,
+                environment.random(),
+                (node, frame) -> transport.sendFrame(new NodeId(site.getPeer(), node), FrameKind.STREAM, frame),
+                partition -> environment.leaders().getLeader(site.getPeer(), partition));
+        storeContext = new ShardContext(
+                site,
+                clock,
+                environment.random(),
+                settings.store(),
+                environment.engine().getShard(shardIndex),
+                environment.dictionaries(),
+                environment.clusterVersion(),
+                replicator::onMutationsCommitted);
+        storeContext.setSiteTime(siteClock);
+        raft = new MultiRaft(
+                settings.self().number(),
+                settings.raft(),
+                clock,
+                environment.random(),
+                new WalLogStore(environment.wal().getShard(shardIndex)),
+                (node, buffer, length) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, buffer, length),
+                new PartitionHost());
+        persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
+        damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
+        siteSpace = new SiteSpace(settings.self(), clock, transport);
+        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
+        recordRepairer = new RecordRepairer(settings.self(), environment, raft);
+    }
+
+    /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
+    public void openReplicas(List<Membership> initialMemberships) {
+        raft.openStoredGroups();
+        for (int partition = shardIndex; partition < partitions.length; partition += settings.shardCount()) {
+            Membership membership = initialMemberships.get(partition);
+            if (membership.isMember(settings.self().number())) {
+                raft.bootstrapGroup(partition, membership);
+            }
+        }
+        damageBarrier.reportStoredDamage();
+    }
+
+    /** Sets the implementation of {@link RaftHost#findPossibleHolders}. Call it before the first frame arrives. */
+    public void setHolderFinder(IntFunction<List<Integer>> holderFinder) {
+        this.holderFinder = holderFinder;
+    }
+
+    /** Sets the nodes of both sites. */
+    public void setMembers(List<NodeId> members) {
+        announcer.setMembers(members);
+        clockExchange.setMembers(members);
+        siteSpace.setMembers(members);
+    }
+
+    /**
+     * See {@link DocumentTable#prefetchDocument}. Loads nothing for a request that would be refused, so that its refusal
+     * is cheap and immediate.
+     */
+    public boolean prefetchDocument(Request request, Runnable onLoaded) {
+        Key key = request.key();
+
+        Partition partition = partitions[key.getPartition(partitions.length)];
+        return partition != null
+                && partition.isAcceptingRequests()
+                && getDocuments(key).prefetchDocument(key, mayReadContent(request), onLoaded);
+    }
+
+    /** See {@link DocumentTable#estimateSizeBytes}. */
+    public int estimateDocumentBytes(Key key) {
+        return getDocuments(key).estimateSizeBytes(key);
+    }
+
+    /** Calls {@link Partition#runAfterCommit} for the partition of {@code key}. */
+    public void runAfterCommit(Key key, Runnable action) {
+        Partition partition = partitions[key.getPartition(partitions.length)];
+        if (partition == null) {
+            action.run();
+        } else {
+            partition.runAfterCommit(action);
+        }
+    }
+
+    /** Executes a request for a key of this shard. {@code callback} runs once; for a refusal, during this call. */
+    public void submitRequest(Request request, Consumer<Response> callback) {
+        int partitionIndex = request.key().getPartition(partitions.length);
+        Partition partition = partitions[partitionIndex];
+        if (partition == null) {
+            callback.accept(Replies.NOT_LEADER);
+        } else if (persistence.getPendingWalBytes() > ShardPersistence.MAX_PENDING_WAL_BYTES) {
+            callback.accept(new Response.Failure(
+                    ErrorCode.OVERLOADED,
+                    "the write-ahead log is behind: pending_bytes=%d, limit=%d"
+                            .formatted(persistence.getPendingWalBytes(), ShardPersistence.MAX_PENDING_WAL_BYTES)));
+        } else if (partition.isAcceptingRequests() && !spaceAdmission.canAdmitRequest(partitionIndex, request)) {
+            storeContext.countEvent(StoreCounter.DISK_FULL_REFUSALS);
+            callback.accept(spaceAdmission.createRefusal(partitionIndex));
+        } else {
+            partition.submit(request, callback);
+        }
+    }
+
+    /**
+     * Handles a peer's frame, which is the first {@code length} bytes. Keeps no reference to {@code buffer}.
+     *
+     * @throws MalformedDataException if the frame is malformed, which then counts as lost
+     */
+    public void receiveFrame(NodeId sender, FrameKind kind, byte[] buffer, int length) {
+        boolean isSameSite = sender.site() == settings.self().site();
+        if (kind == FrameKind.RAFT && isSameSite) {
+            raft.receive(sender.number(), buffer, 0, length);
+        } else if (kind == FrameKind.STREAM && !isSameSite) {
+            damageBarrier.runStep(() -> replicator.receive(sender.number(), buffer, 0, length));
+        } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
+            siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
+        } else if (kind == FrameKind.RECORD_REPAIR) {
+            damageBarrier.runStep(() -> recordRepairer.receiveFrame(sender, buffer, length));
+        } else if (kind == FrameKind.ANNOUNCEMENT) {
+            var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
+            announcer.receiveAnnouncement(sender, announcement);
+            siteClock.recordWallClock(sender, announcement.wallMillis());
+        } else if (kind == FrameKind.RUNNING_TIME && isSameSite) {
+            clockExchange.receiveRunningTime(sender, Arrays.copyOf(buffer, length));
+        } else {
+            throw new MalformedDataException("unexpected frame: kind=%s, sender=%s".formatted(kind, sender));
+        }
+    }
+
+    /** While drained, the shard hands its leaderships to other nodes. */
+    public void setDrained(boolean isDrained) {
+        this.isDrained = isDrained;
+    }
+
+    /** Sets the state of the node's disk. While that is full, the shard hands its leaderships to nodes that have room. */
+    public void setDiskState(SpaceLevel level, long engineBytes) {
+        long replicaCount = getPartitions().stream()
+                .filter(partition -> partition.getAppliedIndex() > 0)
+                .count();
+        siteSpace.setLocalReport(new SpaceReport(level, engineBytes / Math.max(1, replicaCount)));
+    }
+
+    public void onPeerConnected(NodeId peer) {
+        clockExchange.sendRunningTime(peer);
+        announcer.sendAnnouncement(peer);
+    }
+
+    public void onPeerDisconnected(NodeId peer) {
+        if (peer.site() == settings.self().site()) {
+            raft.onPeerDisconnected(peer.number());
+        }
+    }
+
+    /** Signals that the write-ahead log has synced a batch of this shard. */
+    public void onWalSynced() {
+        persistence.reportDurableBatches();
+    }
+
+    /** Advances timers. Call it every {@link #TICK_INTERVAL_MILLIS}. */
+    public void tick() {
+        clockExchange.tick();
+        boolean isWithinBound = Math.abs(getClockSkewMillis())
+                <= settings.store().clockSkewBound().toMillis();
+        raft.setLeadershipEligible(isWithinBound && !isDrained && siteSpace.getLocalLevel() == SpaceLevel.AVAILABLE);
+        persistence.tick(clock.getMonotonicNanos());
+        damageBarrier.reportStoredDamage();
+        raft.tick();
+        damageBarrier.runStep(storeContext::tick);
+        damageBarrier.runStep(replicator::tick);
+        announcer.tick();
+        damageBarrier.runStep(recordRepairer::tick);
+        if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
+            siteSpace.sendReportIfDue();
+        }
+    }
+
+    /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
+    public void flush() {
+        damageBarrier.runStep(recordRepairer::flush);
+        damageBarrier.runStep(replicator::flush);
+        damageBarrier.runStep(storeContext::flush);
+        raft.flush();
+    }
+
+    /** Returns whether another turn should follow without waiting for input. */
+    public boolean hasPendingWork() {
+        return replicator.hasPendingWork();
+    }
+
+    public int getIndex() {
+        return shardIndex;
+    }
+
+    public @Nullable Partition findPartition(int partition) {
+        return partitions[partition];
+    }
+
+    /** Returns the open replicas in partition order, including the empty ones that were removed from their group. */
+    public List<Partition> getPartitions() {
+        return Arrays.stream(partitions).filter(Objects::nonNull).toList();
+    }
+
+    public MultiRaft getRaft() {
+        return raft;
+    }
+
+    public Replicator getReplicator() {
+        return replicator;
+    }
+
+    public ShardContext getStoreContext() {
+        return storeContext;
+    }
+
+    public RecordRepairer getRecordRepairer() {
+        return recordRepairer;
+    }
+
+    public DamageBarrier getDamageBarrier() {
+        return damageBarrier;
+    }
+
+    public SiteClock getSiteClock() {
+        return siteClock;
+    }
+
+    /** See {@link SiteClock#getSkewMillis}. */
+    public long getClockSkewMillis() {
+        return siteClock.getSkewMillis();
+    }
+
+    @Override
+    public void close() {
+        replicator.close();
+    }
+
+    /** Gives each Raft group a partition, and runs the partition's streams while this node leads it. */
+    private final class PartitionHost implements RaftHost {
+        @Override
+        public StateMachine openStateMachine(int groupId, ReplicatedLog log) {
+            var partition = new Partition(groupId, storeContext, log);
+            partitions[groupId] = partition;
+            recordRepairer.addReplica(groupId, partition.getRecords());
+            return partition;
+        }
+
+        @Override
+        public List<Integer> findPossibleHolders(int groupId) {
+            return holderFinder.apply(groupId);
+        }
+
+        @Override
+        public boolean isDamage(RuntimeException failure) {
+            return failure instanceof CorruptionException;
+        }
+
+        @Override
+        public void onStateDamaged(int groupId, String cause) {
+            storeContext.getStorage().getPartition(groupId).markDamaged(cause);
+            replicator.stopPartition(groupId);
+        }
+
+        @Override
+        public boolean canStoreEntries(int groupId, boolean isCatchUp) {
+            return spaceAdmission.canStoreEntries(groupId, isCatchUp);
+        }
+
+        @Override
+        public boolean canImportSnapshot(int groupId) {
+            return !storeContext.getStorage().isNearPressure() && canStoreEntries(groupId, true);
+        }
+
+        @Override
+        public void onLeaderChanged(int groupId, int leaderId, long term) {
+            announcer.recordLeader(groupId, leaderId, term);
+            replicator.stopPartition(groupId);
+            Partition partition = partitions[groupId];
+            if (partition != null && partition.isLeader()) {
+                replicator.startPartition(
+                        groupId,
+                        new PartitionChangeSource(partition),
+                        new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
+            }
+        }
+    }
+
+    // The request is not yet validated, so its paths are not parsed.
+    private static boolean mayReadContent(Request request) {
+        if (!(request instanceof Request.Write write)) {
+            return true;
+        }
+        if (!(write.update() instanceof Update.Edit edit)) {
+            return false;
+        }
+        return edit.body() != null
+                || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);
+    }
+
+    private DocumentTable getDocuments(Key key) {
+        return storeContext
+                .getStorage()
+                .getPartition(key.getPartition(partitions.length))
+                .getDocuments();
+    }
+}

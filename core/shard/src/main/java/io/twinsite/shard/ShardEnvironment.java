@@ -1,0 +1,24 @@
+package io.twinsite.shard;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.NodeClock;
+import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.wal.WriteAheadLog;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a shard reaches the outside.
+ *
+ * @param random used by this shard only; must yield different values on each boot
+ */
+public record ShardEnvironment(
+        NodeClock clock,
+        RandomGenerator random,
+        WriteAheadLog wal,
+        StorageEngine engine,
+        DictionaryRegistry dictionaries,
+        ShardTransport transport,
+        LeaderDirectory leaders,
+        ClusterVersion clusterVersion) {}

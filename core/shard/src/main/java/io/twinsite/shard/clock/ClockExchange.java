@@ -1,0 +1,83 @@
+package io.twinsite.shard.clock;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.NodeClock;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.ShardEnvironment;
+import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.routing.LeaderAnnouncer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends a shard's running time to the other nodes of its site, so that a starting node can take it. Announcements carry
+ * the raw wall clocks; a large step causes one at once.
+ *
+ * <p>A {@link FrameKind#RUNNING_TIME} frame is the time in epoch nanoseconds. Readers ignore any further bytes.
+ */
+public final class ClockExchange {
+    private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeId self;
+    private final SiteClock siteClock;
+    private final LeaderAnnouncer announcer;
+    private final NodeClock clock;
+    private final ShardTransport transport;
+    private final ClusterVersion clusterVersion;
+    private List<NodeId> peers = List.of();
+    private long wallOffsetNanos;
+    private long sentRunningOffsetNanos;
+    private long nextRepeatNanos;
+
+    public ClockExchange(NodeId self, SiteClock siteClock, LeaderAnnouncer announcer, ShardEnvironment environment) {
+        this.self = self;
+        this.siteClock = siteClock;
+        this.announcer = announcer;
+        this.clock = environment.clock();
+        this.transport = environment.transport();
+        this.clusterVersion = environment.clusterVersion();
+        this.wallOffsetNanos = siteClock.getWallOffsetNanos();
+        this.nextRepeatNanos = clock.getMonotonicNanos();
+    }
+
+    public void setMembers(List<NodeId> members) {
+        siteClock.setMembers(members);
+        peers = members.stream().filter(member -> !member.equals(self)).toList();
+    }
+
+    public void receiveRunningTime(NodeId sender, byte[] frame) {
+        siteClock.recordRunningTime(sender.number(), new ByteReader(frame).readLong());
+    }
+
+    public void sendRunningTime(NodeId peer) {
+        if (peer.site() == self.site() && canSend()) {
+            var writer = new ByteWriter();
+            writer.writeLong(siteClock.getNanos());
+            transport.sendFrame(peer, FrameKind.RUNNING_TIME, writer.toByteArray());
+        }
+    }
+
+    public void tick() {
+        siteClock.tick();
+        long oldWallOffsetNanos = wallOffsetNanos;
+        wallOffsetNanos = siteClock.getWallOffsetNanos();
+        if (!siteClock.isNear(wallOffsetNanos, oldWallOffsetNanos)) {
+            peers.forEach(announcer::sendAnnouncement);
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        long runningOffsetNanos = siteClock.getNanos() - nowNanos;
+        if (canSend()
+                && (nowNanos - nextRepeatNanos >= 0 || !siteClock.isNear(runningOffsetNanos, sentRunningOffsetNanos))) {
+            nextRepeatNanos = nowNanos + REPEAT_INTERVAL_NANOS;
+            sentRunningOffsetNanos = runningOffsetNanos;
+            peers.forEach(this::sendRunningTime);
+        }
+    }
+
+    private boolean canSend() {
+        return siteClock.isEstablished() && clusterVersion.isActive(ClusterVersion.V2);
+    }
+}

@@ -1,0 +1,88 @@
+package io.twinsite.shard.placement;
+
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.raft.GroupStatus.BlockedCause;
+import io.twinsite.raft.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Plans the forced recovery of the partitions that wait for a node which did not report, or for data that no node has. */
+public final class RecoveryPlanner {
+    private RecoveryPlanner() {}
+
+    /**
+     * Returns one order per blocked partition, for the survivor with the most complete log. Each has at least two voters,
+     * so that no single copy acknowledges a write, unless only one node reports.
+     */
+    public static List<PlacementOrder> planRecovery(SiteReplicas replicas, IntFunction<String> rackOfNode) {
+        return IntStream.range(0, replicas.getPartitionCount())
+                .filter(partition -> isBlocked(replicas, partition))
+                .mapToObj(partition -> createOrder(replicas, partition, rackOfNode))
+                .toList();
+    }
+
+    /** Returns whether any reporting node holds data of {@code partition}. */
+    public static boolean hasSurvivingData(SiteReplicas replicas, int partition) {
+        return replicas.getReplicas(partition).stream()
+                .anyMatch(replica -> replica.status().hasData());
+    }
+
+    private static boolean isBlocked(SiteReplicas replicas, int partition) {
+        List<GroupStatus> statuses = replicas.getReplicas(partition).stream()
+                .map(SiteReplicas.Replica::status)
+                .toList();
+        Optional<GroupStatus> mostComplete =
+                replicas.findMostCompleteReplica(partition).map(SiteReplicas.Replica::status);
+        // If the longest log's voters have lost their majority, a shorter log needs its vote, and cannot get it.
+        boolean isElectionPossible = mostComplete.stream()
+                        .noneMatch(status -> status.blockedCause() == BlockedCause.MAJORITY_LOST)
+                && statuses.stream().anyMatch(status -> status.blockedCause() == BlockedCause.ELECTION_IN_PROGRESS);
+        if (replicas.findLeader(partition).isPresent() || isElectionPossible) {
+            return false;
+        }
+        // A replica in another term than the most complete one may not have heard of a recovery yet.
+        long currentTerm = mostComplete.map(GroupStatus::term).orElse(0L);
+        return statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
+                || statuses.stream()
+                        .filter(status -> status.role() != GroupStatus.Role.LEARNER)
+                        .allMatch(status -> status.blockedCause() == BlockedCause.LOG_INCOMPLETE
+                                || status.blockedCause() == BlockedCause.DATA_DAMAGED
+                                || reportsLostDisks(status))
+                || statuses.stream()
+                        .anyMatch(status -> !replicas.getReportingNodes().containsAll(status.awaitedNodes()));
+    }
+
+    private static boolean reportsLostDisks(GroupStatus status) {
+        return status.blockedCause() == BlockedCause.MAJORITY_LOST
+                || status.blockedCause() == BlockedCause.CONFLICTING_HISTORIES;
+    }
+
+    private static PlacementOrder createOrder(SiteReplicas replicas, int partition, IntFunction<String> rackOfNode) {
+        List<Integer> nodes = List.copyOf(replicas.getReportingNodes());
+        // A forced recovery discards a damaged state, so even a stale one keeps more.
+        int source = replicas.findMostCompleteReplica(partition, status -> status.hasData() && status.damage() == null)
+                .or(() -> replicas.findMostCompleteReplica(partition))
+                .map(SiteReplicas.Replica::node)
+                .orElse(nodes.get(partition % nodes.size()));
+        Membership current = replicas.getMembership(partition);
+        var voters = new ArrayList<>(nodes.stream()
+                .filter(node -> node == source || current.isVoter(node))
+                .toList());
+        if (voters.size() == 1) {
+            // The rotation spreads the new replicas over the nodes that rank equally.
+            var candidates = new ArrayList<>(nodes);
+            Collections.rotate(candidates, partition);
+            candidates.stream()
+                    .filter(node -> node != source)
+                    .min(Comparator.comparing(node -> rackOfNode.apply(node).equals(rackOfNode.apply(source))))
+                    .ifPresent(voters::add);
+        }
+        return new PlacementOrder(
+                PlacementOrder.Action.FORCE_RECOVERY, partition, source, Membership.ofVoters(voters, 0), 0);
+    }
+}

@@ -1,0 +1,85 @@
+package io.twinsite.shard.repair;
+
+import io.twinsite.partition.repair.RecordRepair;
+import io.twinsite.shard.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the possible holders of one damaged record in turn, in rounds with a growing pause between them. */
+final class CopySearch {
+    private static final Duration REPLY_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration MIN_PAUSE = Duration.ofMillis(10);
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
+    /** A document counts as lost once a round ends this long after the first began. */
+    private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(3);
+
+    final int partition;
+    final long position;
+    final RecordRepair repair;
+    /** When the reply or the next round is due. */
+    long dueNanos;
+
+    private final ArrayDeque<NodeId> remainingSources = new ArrayDeque<>();
+    private final Set<NodeId> silentNodes = new LinkedHashSet<>();
+    private @Nullable NodeId awaitedSource;
+    private boolean isRoundRunning;
+    private long pauseNanos;
+    private long startNanos;
+
+    CopySearch(int partition, long position, RecordRepair repair) {
+        this.partition = partition;
+        this.position = position;
+        this.repair = repair;
+    }
+
+    boolean isRoundRunning() {
+        return isRoundRunning;
+    }
+
+    List<NodeId> getSilentNodes() {
+        return List.copyOf(silentNodes);
+    }
+
+    void startRound(List<NodeId> sources, long nowNanos) {
+        if (pauseNanos == 0) {
+            startNanos = nowNanos;
+        }
+        isRoundRunning = true;
+        silentNodes.retainAll(sources);
+        remainingSources.clear();
+        remainingSources.addAll(sources);
+    }
+
+    /** Returns whether the round waited for this reply. */
+    boolean recordReply(NodeId source) {
+        silentNodes.remove(source);
+        boolean isAwaited = source.equals(awaitedSource);
+        if (isAwaited) {
+            awaitedSource = null;
+        }
+        return isAwaited;
+    }
+
+    /** Returns the next node to ask, or null at the end of the round. */
+    @Nullable
+    NodeId takeNextSource(long nowNanos) {
+        if (awaitedSource != null) {
+            silentNodes.add(awaitedSource);
+        }
+        awaitedSource = remainingSources.poll();
+        if (awaitedSource == null) {
+            isRoundRunning = false;
+            pauseNanos = Math.clamp(2 * pauseNanos, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos());
+        }
+        dueNanos = nowNanos + (awaitedSource == null ? pauseNanos : REPLY_TIMEOUT.toNanos());
+        return awaitedSource;
+    }
+
+    boolean isOverdue(long nowNanos) {
+        return nowNanos - startNanos >= LOSS_TIMEOUT.toNanos();
+    }
+}

@@ -1,0 +1,281 @@
+package io.twinsite.shard.repair;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.NodeClock;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.partition.repair.ReplicaRecords;
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.raft.MultiRaft;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.ShardEnvironment;
+import io.twinsite.shard.repair.RepairMessage.ContentReply;
+import io.twinsite.shard.repair.RepairMessage.ContentRequest;
+import io.twinsite.shard.repair.RepairMessage.MetadataReply;
+import io.twinsite.shard.repair.RepairMessage.MetadataRequest;
+import io.twinsite.shard.repair.RepairMessage.Payload;
+import io.twinsite.shard.routing.LeaderDirectory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Repairs one shard's damaged document records with copies from other nodes, and supplies copies to them. */
+public final class RecordRepairer {
+    /** Limits the bodies in flight. A record for which a request waits is searched regardless. */
+    private static final int MAX_RUNNING_ROUNDS = 4;
+    /** Further damage stays on disk, where the scrub finds it again. */
+    private static final int MAX_SEARCH_COUNT = 10_000;
+
+    private static final int POLLS_PER_TICK = 16;
+    private static final int MAX_LISTED_DOCUMENTS = 100;
+
+    private final NodeId self;
+    private final ShardEnvironment environment;
+    private final NodeClock clock;
+    private final MultiRaft raft;
+    private final TreeMap<Integer, ReplicaRecords> recordsByPartition = new TreeMap<>();
+    private final Map<RecordId, CopySearch> searches = new LinkedHashMap<>();
+    private final List<CopySearch> runningSearches = new ArrayList<>();
+    private final TreeSet<CopySearch> pausedSearches =
+            new TreeSet<>(Comparator.<CopySearch>comparingLong(search -> search.dueNanos)
+                    .thenComparingInt(search -> search.partition)
+                    .thenComparingLong(search -> search.position));
+    private final List<RecordId> urgentRecords = new ArrayList<>();
+    private int polledPartition = -1;
+    /** The node that supplied the last copy is asked first, so that a stopped one delays few repairs. */
+    private @Nullable NodeId lastSupplier;
+
+    private long repairedRecordCount;
+
+    private record RecordId(int partition, long position) {}
+
+    public RecordRepairer(NodeId self, ShardEnvironment environment, MultiRaft raft) {
+        this.self = self;
+        this.environment = environment;
+        this.clock = environment.clock();
+        this.raft = raft;
+    }
+
+    public void addReplica(int partition, ReplicaRecords records) {
+        recordsByPartition.put(partition, records);
+        records.setWaitListener(position -> urgentRecords.add(new RecordId(partition, position)));
+    }
+
+    public RepairStatus getStatus() {
+        var lost = searches.values().stream()
+                .filter(search -> search.repair.isLost())
+                .toList();
+        return new RepairStatus(
+                searches.size()
+                        + recordsByPartition.values().stream()
+                                .mapToInt(ReplicaRecords::getUnflushedCopyCount)
+                                .sum(),
+                repairedRecordCount,
+                lost.size(),
+                lost.stream()
+                        .limit(MAX_LISTED_DOCUMENTS)
+                        .map(search -> new RepairStatus.LostDocument(
+                                search.partition, search.position, search.repair.getKey(), search.getSilentNodes()))
+                        .toList());
+    }
+
+    public void tick() {
+        pollDamage();
+        if (!runningSearches.isEmpty()) {
+            long nowNanos = clock.getMonotonicNanos();
+            runningSearches.stream()
+                    .filter(search -> search.dueNanos <= nowNanos)
+                    .toList()
+                    .forEach(this::continueSearch);
+        }
+    }
+
+    /** Starts the rounds that are due. */
+    public void flush() {
+        if (urgentRecords.isEmpty() && pausedSearches.isEmpty()) {
+            return;
+        }
+        while (!urgentRecords.isEmpty()) {
+            CopySearch search = addSearch(urgentRecords.removeLast());
+            if (pausedSearches.remove(search)) {
+                continueSearch(search);
+            }
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        while (runningSearches.size() < MAX_RUNNING_ROUNDS
+                && !pausedSearches.isEmpty()
+                && pausedSearches.first().dueNanos <= nowNanos) {
+            continueSearch(pausedSearches.removeFirst());
+        }
+    }
+
+    /** Handles the first {@code length} bytes. Throws {@link MalformedDataException} if they are no repair message. */
+    public void receiveFrame(NodeId sender, byte[] buffer, int length) {
+        var message = RepairMessage.decode(buffer, length);
+        ReplicaRecords records = recordsByPartition.get(message.partition());
+        CopySearch search = searches.get(new RecordId(message.partition(), message.position()));
+        boolean isSameSite = sender.site() == self.site();
+        if (records == null) {
+            return;
+        }
+        switch (message.payload()) {
+            case MetadataRequest _ ->
+                sendReply(
+                        sender,
+                        message,
+                        new MetadataReply(
+                                getGroupStatus(message.partition()).historyId(),
+                                records.readMetadataCopy(message.position())));
+            case ContentRequest(Key key, Version version) ->
+                sendReply(
+                        sender,
+                        message,
+                        new ContentReply(key, version, records.readContentCopy(key, version, !isSameSite)));
+            case MetadataReply reply
+            when search != null -> {
+                search.repair.offerMetadata(
+                        reply.copy(),
+                        isSameSite
+                                && reply.historyId()
+                                        == getGroupStatus(search.partition).historyId());
+                handleReply(search, sender);
+            }
+            case ContentReply reply
+            when search != null -> {
+                // A restored site can issue a version again, so its own replicas get time to answer first.
+                if (reply.content() != null
+                        && (isSameSite || haveAllReplicasAnswered(search) || search.repair.isLost())) {
+                    search.repair.offerContent(reply.key(), reply.version(), reply.content());
+                    lastSupplier = sender;
+                }
+                handleReply(search, sender);
+            }
+            case MetadataReply _, ContentReply _ -> {}
+        }
+    }
+
+    private void pollDamage() {
+        for (int count = Math.min(POLLS_PER_TICK, recordsByPartition.size()); count > 0; count--) {
+            var next = Objects.requireNonNullElseGet(
+                    recordsByPartition.higherEntry(polledPartition), recordsByPartition::firstEntry);
+            polledPartition = next.getKey();
+            while (searches.size() < MAX_SEARCH_COUNT) {
+                OptionalLong position = next.getValue().pollDamagedPosition();
+                if (position.isEmpty()) {
+                    break;
+                }
+                addSearch(new RecordId(polledPartition, position.getAsLong()));
+            }
+        }
+    }
+
+    private CopySearch addSearch(RecordId id) {
+        return searches.computeIfAbsent(id, _ -> {
+            var records = Objects.requireNonNull(recordsByPartition.get(id.partition()));
+            var search = new CopySearch(id.partition(), id.position(), records.startRepair(id.position()));
+            search.dueNanos = clock.getMonotonicNanos();
+            pausedSearches.add(search);
+            return search;
+        });
+    }
+
+    // A copy that arrives after its timeout is used too.
+    private void handleReply(CopySearch search, NodeId source) {
+        boolean isAwaited = search.recordReply(source);
+        boolean lackedMetadata = search.repair.getVersion() == null;
+        if (!refreshDamage(search)) {
+            return;
+        }
+        if (lackedMetadata && search.repair.getVersion() != null) {
+            lastSupplier = source;
+            pausedSearches.remove(search);
+            startRound(search);
+            askNextSource(search);
+        } else if (isAwaited) {
+            askNextSource(search);
+        }
+    }
+
+    private void continueSearch(CopySearch search) {
+        if (refreshDamage(search)) {
+            if (!search.isRoundRunning()) {
+                startRound(search);
+            }
+            askNextSource(search);
+        }
+    }
+
+    private boolean refreshDamage(CopySearch search) {
+        boolean isDamaged = search.repair.refreshDamage();
+        if (!isDamaged) {
+            searches.remove(new RecordId(search.partition, search.position));
+            runningSearches.remove(search);
+            pausedSearches.remove(search);
+            repairedRecordCount += search.repair.hasStoredCopy() ? 1 : 0;
+        }
+        return isDamaged;
+    }
+
+    private void startRound(CopySearch search) {
+        if (!search.isRoundRunning()) {
+            runningSearches.add(search);
+        }
+        search.startRound(listSources(search.partition), clock.getMonotonicNanos());
+    }
+
+    private void askNextSource(CopySearch search) {
+        long nowNanos = clock.getMonotonicNanos();
+        NodeId source = search.takeNextSource(nowNanos);
+        if (source != null) {
+            Key key = search.repair.getKey();
+            Version version = search.repair.getVersion();
+            Payload request = key == null || version == null ? new MetadataRequest() : new ContentRequest(key, version);
+            sendMessage(source, new RepairMessage(search.partition, search.position, request));
+            return;
+        }
+        runningSearches.remove(search);
+        pausedSearches.add(search);
+        if (search.isOverdue(nowNanos)) {
+            search.repair.markLost(haveAllReplicasAnswered(search));
+        }
+    }
+
+    private boolean haveAllReplicasAnswered(CopySearch search) {
+        return search.getSilentNodes().stream().noneMatch(node -> node.site() == self.site());
+    }
+
+    private List<NodeId> listSources(int partition) {
+        var sources = new ArrayList<NodeId>();
+        for (int member : getGroupStatus(partition).membership().getMembers()) {
+            var node = new NodeId(self.site(), member);
+            if (!node.equals(self)) {
+                sources.add(node.equals(lastSupplier) ? 0 : sources.size(), node);
+            }
+        }
+        Site otherSite = self.site().getPeer();
+        int remoteLeader = environment.leaders().getLeader(otherSite, partition);
+        sources.add(new NodeId(otherSite, remoteLeader == LeaderDirectory.NO_LEADER ? 1 : remoteLeader));
+        return sources;
+    }
+
+    private GroupStatus getGroupStatus(int partition) {
+        return Objects.requireNonNull(raft.getStatus(partition));
+    }
+
+    private void sendReply(NodeId target, RepairMessage request, Payload reply) {
+        sendMessage(target, new RepairMessage(request.partition(), request.position(), reply));
+    }
+
+    private void sendMessage(NodeId target, RepairMessage message) {
+        environment.transport().sendFrame(target, FrameKind.RECORD_REPAIR, message.encode());
+    }
+}

@@ -1,0 +1,96 @@
+package io.twinsite.shard.repair;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Version;
+import io.twinsite.partition.repair.MetadataCopy;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A frame of the record repair, in cluster version 2. The type codes are part of the wire format. */
+record RepairMessage(int partition, long position, Payload payload) {
+    private static final int METADATA_REQUEST = 1;
+    private static final int METADATA_REPLY = 2;
+    private static final int CONTENT_REQUEST = 3;
+    private static final int CONTENT_REPLY = 4;
+
+    sealed interface Payload {}
+
+    record MetadataRequest() implements Payload {}
+
+    record MetadataReply(long historyId, MetadataCopy copy) implements Payload {}
+
+    record ContentRequest(Key key, Version version) implements Payload {}
+
+    /** {@code content} is null if the sender has no intact copy of that version. */
+    record ContentReply(Key key, Version version, @Nullable Content content) implements Payload {}
+
+    static RepairMessage decode(byte[] buffer, int length) {
+        var reader = new ByteReader(buffer, 0, length);
+        int partition = reader.readVarInt();
+        long position = reader.readVarLong();
+        int type = reader.readByte();
+        Payload payload = switch (type) {
+            case METADATA_REQUEST -> new MetadataRequest();
+            case METADATA_REPLY -> new MetadataReply(reader.readVarLong(), readCopy(reader));
+            case CONTENT_REQUEST -> new ContentRequest(Key.readFrom(reader), Version.readFrom(reader));
+            case CONTENT_REPLY ->
+                new ContentReply(
+                        Key.readFrom(reader),
+                        Version.readFrom(reader),
+                        reader.readBoolean() ? Content.readFrom(reader) : null);
+            default -> throw new MalformedDataException("unknown repair message: type=" + type);
+        };
+        return new RepairMessage(partition, position, payload);
+    }
+
+    byte[] encode() {
+        var writer = new ByteWriter();
+        writer.writeVarLong(partition);
+        writer.writeVarLong(position);
+        switch (payload) {
+            case MetadataRequest _ -> writer.writeByte(METADATA_REQUEST);
+            case MetadataReply(long historyId, MetadataCopy copy) -> {
+                writer.writeByte(METADATA_REPLY);
+                writer.writeVarLong(historyId);
+                writeCopy(copy, writer);
+            }
+            case ContentRequest(Key key, Version version) -> {
+                writer.writeByte(CONTENT_REQUEST);
+                key.writeTo(writer);
+                version.writeTo(writer);
+            }
+            case ContentReply reply -> {
+                writer.writeByte(CONTENT_REPLY);
+                reply.key().writeTo(writer);
+                reply.version().writeTo(writer);
+                writer.writeBoolean(reply.content() != null);
+                if (reply.content() != null) {
+                    reply.content().writeTo(writer);
+                }
+            }
+        }
+        return writer.toByteArray();
+    }
+
+    private static MetadataCopy readCopy(ByteReader reader) {
+        var copy = new MetadataCopy(reader.readVarLong(), reader.readVarLong(), new TreeMap<>());
+        while (reader.hasRemaining()) {
+            copy.metadataByKey().put(Key.readFrom(reader), DocumentMetadata.readFrom(reader));
+        }
+        return copy;
+    }
+
+    private static void writeCopy(MetadataCopy copy, ByteWriter writer) {
+        writer.writeVarLong(copy.recoveryEpoch());
+        writer.writeVarLong(copy.appliedIndex());
+        copy.metadataByKey().forEach((key, metadata) -> {
+            key.writeTo(writer);
+            metadata.writeTo(writer);
+        });
+    }
+}

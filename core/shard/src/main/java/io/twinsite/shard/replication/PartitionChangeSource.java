@@ -1,0 +1,83 @@
+package io.twinsite.shard.replication;
+
+import io.twinsite.model.Mutation;
+import io.twinsite.model.StreamControls;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.recovery.StreamIdentity;
+import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.replicator.api.ChangeSource;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A partition's outbound stream, for the duration of one leadership. */
+public final class PartitionChangeSource implements ChangeSource {
+    private final OutboundStream stream;
+    private final StreamIdentity identity;
+
+    public PartitionChangeSource(Partition partition) {
+        this.stream = partition.getOutboundStream();
+        this.identity = stream.getIdentity();
+    }
+
+    @Override
+    public long getStreamId() {
+        return identity.getStreamId();
+    }
+
+    @Override
+    public StreamOffer getOffer() {
+        return identity.getOffer();
+    }
+
+    @Override
+    public void verifyPosition(StreamPosition position, Consumer<Boolean> callback) {
+        stream.verifyPosition(position, callback);
+    }
+
+    @Override
+    public StreamControls getControls() {
+        return stream.getControls();
+    }
+
+    @Override
+    public long getTrimmedSequence() {
+        return stream.getTrimmedSequence();
+    }
+
+    @Override
+    public long getLastSequence() {
+        return stream.getLastSequence();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return stream.getBacklogBytes();
+    }
+
+    @Override
+    public List<Mutation> readMutations(long fromSequence, int maxBytes) {
+        return stream.readMutations(fromSequence, maxBytes);
+    }
+
+    @Override
+    public void releaseMutations(long throughSequence) {
+        stream.releaseMutations(throughSequence);
+    }
+
+    @Override
+    public long getClockMillis() {
+        return stream.getClockMillis();
+    }
+
+    @Override
+    public List<Mutation> listSessionDictionaries() {
+        return stream.listSessionDictionaries();
+    }
+
+    @Override
+    public void recordContact() {
+        stream.recordContact();
+    }
+}

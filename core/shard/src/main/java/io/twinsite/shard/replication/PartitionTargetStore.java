@@ -1,0 +1,117 @@
+package io.twinsite.shard.replication;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Resolution;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.backlog.MissingBodies;
+import io.twinsite.partition.replication.InboundStream;
+import io.twinsite.replicator.api.MetadataResult;
+import io.twinsite.replicator.api.TargetStore;
+import io.twinsite.shard.space.InboundAdmission;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's inbound stream, for the duration of one leadership. The lock sentinel does not pass this class. */
+public final class PartitionTargetStore implements TargetStore {
+    private static final MetadataResult LOCKED = new MetadataResult.Locked();
+    private static final MetadataResult NOT_FOUND = new MetadataResult.NotFound();
+
+    private final InboundStream stream;
+    private final MissingBodies missingBodies;
+    private final InboundAdmission admission;
+
+    public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace) {
+        this.admission = new InboundAdmission(hasDiskSpace);
+        this.stream = partition.getInboundStream();
+        this.missingBodies = stream.getMissingBodies();
+    }
+
+    @Override
+    public void openStream(StreamOffer offer, Consumer<StreamPosition> callback) {
+        stream.openStream(offer, callback);
+    }
+
+    @Override
+    public boolean admitHandshake(StreamOffer offer) {
+        return !stream.isTransferringLeadership() && admission.admitHandshake(offer);
+    }
+
+    @Override
+    public boolean isClosing() {
+        // Mutations that waited for space would block their link, and with it the acknowledgements that trim the
+        // backlog.
+        return !admission.admitMutations() || stream.isTransferringLeadership();
+    }
+
+    @Override
+    public boolean isNearOverload() {
+        return stream.isStorageNearOverload();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return stream.isStorageOverloaded();
+    }
+
+    @Override
+    public boolean prefetchMetadata(Key key, Runnable onLoaded) {
+        return stream.prefetchMetadata(key, onLoaded);
+    }
+
+    @Override
+    public MetadataResult readMetadata(Key key) {
+        InboundStream.Metadata metadata = stream.readMetadata(key);
+        if (metadata.cas() == Condition.LOCK_SENTINEL) {
+            return LOCKED;
+        }
+        return metadata.cas() == MetadataResult.ABSENT_CAS
+                ? NOT_FOUND
+                : new MetadataResult.Found(metadata.version(), metadata.vector(), metadata.cas());
+    }
+
+    @Override
+    public boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution) {
+        return stream.compareAndSwap(mutation, expectedCas, resolution);
+    }
+
+    @Override
+    public void deferMutation(Mutation mutation) {
+        stream.deferMutation(mutation);
+    }
+
+    @Override
+    public void applyEntry(Mutation entry) {
+        stream.applyMutation(entry);
+    }
+
+    @Override
+    public long getCommittedCheckpoint() {
+        return stream.getCommittedCheckpoint();
+    }
+
+    @Override
+    public long getReleasedSequence() {
+        return missingBodies.getReleasedSequence();
+    }
+
+    @Override
+    public boolean hasMissingBodies() {
+        return missingBodies.hasCommittedRows();
+    }
+
+    @Override
+    public List<Long> listMissingBodies(long afterSequence, int maxCount) {
+        return missingBodies.listSequences(afterSequence, maxCount);
+    }
+
+    @Override
+    public void storeMissingBody(long sequence, @Nullable Mutation original) {
+        missingBodies.storeBody(sequence, original);
+    }
+}

@@ -1,0 +1,53 @@
+package io.twinsite.shard.routing;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.MalformedDataException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A shard's wall time, and the term of every partition that it leads.
+ *
+ * @param epochs {@link MapEpochs#FIRST} is not encoded, which gives the format of releases 0.1.0 and 0.1.1
+ */
+public record Announcement(long wallMillis, SortedMap<Integer, Long> termsByPartition, MapEpochs epochs) {
+    /** Precedes the epochs, in the position of a partition. */
+    private static final int EPOCHS_TAG = Integer.MAX_VALUE;
+
+    public static Announcement decode(byte[] frame, int partitionCount) {
+        var reader = new ByteReader(frame);
+        long wallMillis = reader.readVarLong();
+        var termsByPartition = new TreeMap<Integer, Long>();
+        MapEpochs epochs = MapEpochs.FIRST;
+        while (reader.hasRemaining()) {
+            int partition = reader.readVarInt();
+            if (partition == EPOCHS_TAG) {
+                epochs = new MapEpochs(reader.readVarLong(), reader.readVarLong());
+                continue;
+            }
+            if (partition >= partitionCount) {
+                throw new MalformedDataException(
+                        "partition must be below partitionCount: partition=%d, partitionCount=%d"
+                                .formatted(partition, partitionCount));
+            }
+            termsByPartition.put(partition, reader.readVarLong());
+        }
+        return new Announcement(wallMillis, termsByPartition, epochs);
+    }
+
+    public byte[] encode() {
+        var writer = new ByteWriter();
+        writer.writeVarLong(wallMillis);
+        termsByPartition.forEach((partition, term) -> {
+            writer.writeVarLong(partition);
+            writer.writeVarLong(term);
+        });
+        if (!epochs.equals(MapEpochs.FIRST)) {
+            writer.writeVarLong(EPOCHS_TAG);
+            writer.writeVarLong(epochs.east());
+            writer.writeVarLong(epochs.west());
+        }
+        return writer.toByteArray();
+    }
+}

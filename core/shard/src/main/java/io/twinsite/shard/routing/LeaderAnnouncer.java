@@ -1,0 +1,144 @@
+package io.twinsite.shard.routing;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.NodeClock;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.ShardTransport;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps the {@link LeaderDirectory} of every node current for one shard's partitions.
+ *
+ * <p>A shard announces only its own leaderships: to all peers when it gains one or starts a map epoch, and to each
+ * peer in turn afterwards, which repairs lost frames.
+ */
+public final class LeaderAnnouncer {
+    private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A longer gap between ticks is a pause of this node, and is not counted as the leaders' silence. */
+    private static final long MAX_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** After this time, a partition whose leader is still unknown no longer delays a new epoch. */
+    private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final NodeId self;
+    private final NodeClock clock;
+    private final ShardTransport transport;
+    private final LeaderDirectory directory;
+    private final ClusterVersion clusterVersion;
+    private final Set<NodeId> contactedLocalNodes = new HashSet<>();
+    private final SortedMap<Integer, Long> termsByLedPartition = new TreeMap<>();
+    private List<NodeId> peers = List.of();
+    private boolean isBroadcastDue;
+    private int nextPeerIndex;
+    private long nextRepeatNanos;
+    private long nextRenewalNanos;
+    private long lastTickNanos;
+
+    /** The time for which this shard has run, by which the claims to its partitions age. */
+    private long runningNanos;
+
+    public LeaderAnnouncer(
+            NodeId self,
+            NodeClock clock,
+            ShardTransport transport,
+            LeaderDirectory directory,
+            ClusterVersion clusterVersion) {
+        this.self = self;
+        this.clock = clock;
+        this.transport = transport;
+        this.directory = directory;
+        this.clusterVersion = clusterVersion;
+        this.nextRenewalNanos = clock.getMonotonicNanos();
+        this.lastTickNanos = nextRenewalNanos;
+    }
+
+    public void setMembers(List<NodeId> members) {
+        peers = members.stream().filter(member -> !member.equals(self)).toList();
+    }
+
+    /** Records what the local replica of {@code partition} knows. */
+    public void recordLeader(int partition, int leaderNumber, long term) {
+        if (leaderNumber == self.number()) {
+            termsByLedPartition.put(partition, term);
+            isBroadcastDue = true;
+        } else {
+            termsByLedPartition.remove(partition);
+        }
+        if (leaderNumber != LeaderDirectory.NO_LEADER) {
+            directory.recordLocalLeader(partition, leaderNumber, term, runningNanos);
+        }
+    }
+
+    public void receiveAnnouncement(NodeId sender, Announcement announcement) {
+        announcement.termsByPartition().forEach((partition, term) -> {
+            if (sender.site() == self.site()) {
+                directory.recordLocalLeader(partition, sender.number(), term, runningNanos);
+            } else {
+                directory.recordRemoteLeader(partition, sender.number(), term, runningNanos);
+            }
+        });
+        if (!announcement.epochs().equals(MapEpochs.FIRST)) {
+            directory.receiveEpochs(sender, announcement.epochs());
+        }
+        if (sender.site() == self.site() && !sender.equals(self)) {
+            contactedLocalNodes.add(sender);
+            if (runningNanos >= DISCOVERY_TIMEOUT_NANOS && hasContactedMajority()) {
+                isBroadcastDue |= directory.startEpochIfDue(clock);
+            }
+        }
+    }
+
+    public void sendAnnouncement(NodeId peer) {
+        transport.sendFrame(
+                peer, FrameKind.ANNOUNCEMENT, createAnnouncement(peer).encode());
+    }
+
+    public void tick() {
+        if (clusterVersion.isActive(ClusterVersion.V2) && !directory.areEpochsEnabled()) {
+            directory.enableEpochs();
+        }
+        // Clients prefer a new epoch to any other map, so a node that has just started or is isolated must not start
+        // one.
+        if (directory.isComplete()) {
+            isBroadcastDue |= directory.startEpochIfDue(clock);
+        }
+        if (isBroadcastDue) {
+            isBroadcastDue = false;
+            peers.forEach(this::sendAnnouncement);
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        runningNanos += Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS);
+        lastTickNanos = nowNanos;
+        if (nowNanos - nextRenewalNanos >= 0) {
+            nextRenewalNanos = nowNanos + REPEAT_INTERVAL_NANOS;
+            // Otherwise this node's own claims would expire, and a deposed leader that resumes could replace them.
+            receiveAnnouncement(self, createAnnouncement(self));
+        }
+        nextRepeatNanos = Math.max(nextRepeatNanos, nowNanos - REPEAT_INTERVAL_NANOS);
+        while (!peers.isEmpty() && nextRepeatNanos <= nowNanos) {
+            nextPeerIndex = (nextPeerIndex + 1) % peers.size();
+            nextRepeatNanos += REPEAT_INTERVAL_NANOS / peers.size();
+            sendAnnouncement(peers.get(nextPeerIndex));
+        }
+    }
+
+    private boolean hasContactedMajority() {
+        long localPeerCount =
+                peers.stream().filter(peer -> peer.site() == self.site()).count();
+        return 2L * contactedLocalNodes.size() >= localPeerCount;
+    }
+
+    private Announcement createAnnouncement(NodeId receiver) {
+        boolean canReadEpochs = clusterVersion.isActive(ClusterVersion.V2)
+                || (receiver.site() == self.site() && directory.areEpochsEnabled());
+        return new Announcement(
+                clock.getWallMillis(), termsByLedPartition, canReadEpochs ? directory.getEpochs() : MapEpochs.FIRST);
+    }
+}

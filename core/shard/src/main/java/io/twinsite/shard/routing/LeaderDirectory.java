@@ -1,0 +1,177 @@
+package io.twinsite.shard.routing;
+
+import io.twinsite.model.MapRevision;
+import io.twinsite.model.NodeClock;
+import io.twinsite.model.Site;
+import io.twinsite.raft.RecoveryEpochs;
+import io.twinsite.shard.NodeId;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * The last known leader of every partition at both sites. Thread-safe; a node's shards share one instance.
+ *
+ * <p>An entry is a routing hint: a stale one costs a redirect, never a wrong answer.
+ */
+public final class LeaderDirectory {
+    public static final int NO_LEADER = 0;
+
+    // A restored or wiped partition restarts at lower terms, so a claim that is no longer repeated must expire.
+    private static final long CLAIM_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Shorter than the interval between announcements, and longer than a burst of delayed ones. */
+    private static final long MIN_CHALLENGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A consistent copy of the local site's leaders. */
+    public record LeaderMap(MapRevision revision, int[] leaders) {}
+
+    private final Site localSite;
+    private final AtomicIntegerArray localLeaders;
+    private final AtomicIntegerArray remoteLeaders;
+    private final long[] localTerms;
+    private final long[] remoteTerms;
+    private final long[] localClaimNanos;
+    private final long[] remoteClaimNanos;
+
+    /** When a lower term first found the local claim expired, or else the time of that claim. */
+    private final long[] localChallengeNanos;
+
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final RevisionTracker revisions;
+    private volatile boolean areEpochsEnabled;
+    private final AtomicInteger unknownLeaderCount;
+    private int knownNodeCount;
+
+    public LeaderDirectory(Site localSite, int partitionCount) {
+        this.localSite = localSite;
+        revisions = new RevisionTracker(localSite);
+        unknownLeaderCount = new AtomicInteger(partitionCount);
+        localLeaders = new AtomicIntegerArray(partitionCount);
+        remoteLeaders = new AtomicIntegerArray(partitionCount);
+        localTerms = new long[partitionCount];
+        remoteTerms = new long[partitionCount];
+        localClaimNanos = new long[partitionCount];
+        remoteClaimNanos = new long[partitionCount];
+        localChallengeNanos = new long[partitionCount];
+    }
+
+    /** Returns the leader's node number, or {@link #NO_LEADER} if none has been announced. */
+    public int getLeader(Site site, int partition) {
+        return (site == localSite ? localLeaders : remoteLeaders).get(partition);
+    }
+
+    public MapRevision getRevision() {
+        return revisions.getRevision();
+    }
+
+    public MapEpochs getEpochs() {
+        return revisions.getEpochs();
+    }
+
+    /** Adopts the epochs that an earlier process of this node stored. */
+    public void restoreEpochs(MapEpochs storedEpochs) {
+        changeRevision(() -> revisions.mergeEpochs(storedEpochs));
+    }
+
+    /**
+     * Lets this site leave the first epoch. No node of the site may run an earlier release again, because clients would
+     * ignore its maps.
+     */
+    public void enableEpochs() {
+        areEpochsEnabled = true;
+    }
+
+    public boolean areEpochsEnabled() {
+        return areEpochsEnabled || getRevision().epoch() > MapRevision.FIRST_EPOCH;
+    }
+
+    public synchronized LeaderMap getLeaderMap() {
+        int[] leaders = new int[localLeaders.length()];
+        for (int partition = 0; partition < leaders.length; partition++) {
+            leaders[partition] = localLeaders.get(partition);
+        }
+        return new LeaderMap(getRevision(), leaders);
+    }
+
+    /** Registers a non-blocking listener that runs on a shard thread after each change of the revision. */
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Raises the revision for each new node, which may be a leader whose address was unknown. */
+    public synchronized void recordKnownNodeCount(int nodeCount) {
+        if (nodeCount > knownNodeCount) {
+            changeRevision(() -> revisions.recordChange(nodeCount - knownNodeCount));
+            knownNodeCount = nodeCount;
+        }
+    }
+
+    boolean isComplete() {
+        return unknownLeaderCount.get() == 0;
+    }
+
+    void receiveEpochs(NodeId sender, MapEpochs epochs) {
+        changeRevision(() -> revisions.receiveEpochs(sender, epochs));
+    }
+
+    /** Returns whether an epoch was due, in which case the caller must announce the new one. */
+    boolean startEpochIfDue(NodeClock clock) {
+        if (!revisions.isEpochDue() || !areEpochsEnabled()) {
+            return false;
+        }
+        changeRevision(() -> revisions.startEpoch(TimeUnit.NANOSECONDS.toMicros(clock.getWallNanos())));
+        return true;
+    }
+
+    synchronized void recordLocalLeader(int partition, int nodeNumber, long term, long nowNanos) {
+        if (!replacesClaim(term, localTerms[partition], nowNanos - localClaimNanos[partition])) {
+            return;
+        }
+        // Following a delayed claim would send clients to a deposed leader.
+        if (term < localTerms[partition] && recordChallenge(partition, nowNanos) < MIN_CHALLENGE_NANOS) {
+            return;
+        }
+        localClaimNanos[partition] = nowNanos;
+        localChallengeNanos[partition] = nowNanos;
+        if (term != localTerms[partition] || nodeNumber != localLeaders.get(partition)) {
+            if (localLeaders.getAndSet(partition, nodeNumber) == NO_LEADER) {
+                unknownLeaderCount.decrementAndGet();
+            }
+            long addedElectionCount =
+                    RecoveryEpochs.getElectionCount(term) - RecoveryEpochs.getElectionCount(localTerms[partition]);
+            localTerms[partition] = term;
+            changeRevision(() -> revisions.recordChange(addedElectionCount));
+        }
+    }
+
+    synchronized void recordRemoteLeader(int partition, int nodeNumber, long term, long nowNanos) {
+        if (replacesClaim(term, remoteTerms[partition], nowNanos - remoteClaimNanos[partition])) {
+            remoteLeaders.set(partition, nodeNumber);
+            remoteTerms[partition] = term;
+            remoteClaimNanos[partition] = nowNanos;
+        }
+    }
+
+    private synchronized void changeRevision(Runnable change) {
+        MapRevision oldRevision = getRevision();
+        change.run();
+        if (getRevision().isNewerThan(oldRevision)) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Returns the nanoseconds since a lower term first found the claim of {@code partition} expired. */
+    private long recordChallenge(int partition, long nowNanos) {
+        if (localChallengeNanos[partition] == localClaimNanos[partition]) {
+            localChallengeNanos[partition] = nowNanos;
+        }
+        return nowNanos - localChallengeNanos[partition];
+    }
+
+    private static boolean replacesClaim(long term, long claimedTerm, long claimAgeNanos) {
+        return term >= claimedTerm || claimAgeNanos > CLAIM_EXPIRY_NANOS;
+    }
+}

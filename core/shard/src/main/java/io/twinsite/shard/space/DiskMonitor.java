@@ -1,0 +1,67 @@
+package io.twinsite.shard.space;
+
+import io.twinsite.storage.FreeSpace;
+import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.disk.Volume;
+import io.twinsite.storage.wal.WriteAheadLog;
+import java.time.Duration;
+
+/** Derives a node's {@link SpaceLevel} from its free space, and maintains the preallocated part of its reserve. */
+public final class DiskMonitor {
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Measuring the engine visits each of its files. */
+    private static final int POLLS_PER_ENGINE_MEASUREMENT = 20;
+
+    private final Volume volume;
+    private final DiskReserve reserve;
+    private volatile SpaceLevel level = SpaceLevel.AVAILABLE;
+    private long pollCount;
+    private long engineBytes;
+
+    /** Releases the preallocated space if the start may need it. Create the monitor before opening the log and the engine. */
+    public DiskMonitor(Volume volume, DiskReserve reserve) {
+        this.volume = volume;
+        this.reserve = reserve;
+        if (volume.getUsableBytes() < reserve.preallocatedBytes()) {
+            volume.resizePreallocation(0);
+        }
+    }
+
+    public DiskReserve getReserve() {
+        return reserve;
+    }
+
+    /** Thread-safe. */
+    public SpaceLevel getLevel() {
+        return level;
+    }
+
+    /** Returns the free space, including the preallocated space. Thread-safe. */
+    public long getFreeBytes() {
+        return volume.getUsableBytes() + volume.getPreallocatedBytes();
+    }
+
+    /** Returns the size of the engine at a recent poll. */
+    public long getEngineBytes() {
+        return engineBytes;
+    }
+
+    /** Updates and returns the level. Call it from one thread, every {@link #POLL_INTERVAL}. */
+    public SpaceLevel pollLevel(WriteAheadLog wal, StorageEngine engine) {
+        long allocatedBytes = volume.getPreallocatedBytes();
+        long freeBytes = volume.getUsableBytes() + allocatedBytes;
+        long targetBytes = reserve.computeAllocationBytes(freeBytes, allocatedBytes);
+        if (targetBytes != allocatedBytes) {
+            volume.resizePreallocation(targetBytes);
+        }
+        SpaceLevel newLevel = reserve.selectLevel(freeBytes, level);
+        level = newLevel;
+        wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
+        engine.setFreeSpace(new FreeSpace(freeBytes - targetBytes, newLevel != SpaceLevel.AVAILABLE));
+        if (pollCount++ % POLLS_PER_ENGINE_MEASUREMENT == 0) {
+            engineBytes = engine.getDiskBytes();
+        }
+        return newLevel;
+    }
+}

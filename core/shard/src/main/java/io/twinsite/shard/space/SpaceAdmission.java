@@ -1,0 +1,69 @@
+package io.twinsite.shard.space;
+
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.BacklogBudget;
+import io.twinsite.raft.MultiRaft;
+
+/** Decides what one shard's leaders admit, and what its followers store, while disks of the site are full. */
+public final class SpaceAdmission {
+    private final SiteSpace site;
+    private final MultiRaft raft;
+    private final BacklogBudget backlog;
+    private boolean isSharingReserve;
+
+    public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog) {
+        this.site = site;
+        this.raft = raft;
+        this.backlog = backlog;
+    }
+
+    /** Returns whether the leader of {@code partition} may take {@code request}. */
+    public boolean canAdmitRequest(int partition, Request request) {
+        if (!site.hasFullNode() || !(request instanceof Request.Write || request instanceof Request.Lock)) {
+            return true;
+        }
+        boolean isDelete = request instanceof Request.Write write && write.update() instanceof Update.Delete;
+        return hasQuorumBelow(partition, isDelete ? SpaceLevel.EXHAUSTED : SpaceLevel.FULL);
+    }
+
+    public Failure createRefusal(int partition) {
+        return new Failure(
+                ErrorCode.DISK_FULL,
+                "the partition's disks are full; delete data or add space: partition=%d, full_nodes=%s"
+                        .formatted(partition, site.listFullNodes()));
+    }
+
+    /**
+     * Returns whether the leader of {@code partition} may take the other site's mutations. A full site whose own backlog
+     * became overdue gives them the upper half of the reserve: the other site may be full too, and frees as much as it
+     * delivers, so one of the two always has room. That outlasts this site's backlog, which may drain first.
+     */
+    public boolean canReceiveStream(int partition) {
+        isSharingReserve = site.hasFullNode() && (isSharingReserve || backlog.isOverdue());
+        return !site.hasFullNode()
+                || hasQuorumBelow(partition, isSharingReserve ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
+    }
+
+    /** See {@link io.twinsite.raft.RaftHost#canStoreEntries}. */
+    public boolean canStoreEntries(int partition, boolean isCatchUp) {
+        return switch (site.getLocalLevel()) {
+            case AVAILABLE, FULL -> true;
+            case CRITICAL -> isNeededForQuorum(partition) || site.hasPeersWithLessData();
+            case EXHAUSTED -> !isCatchUp && isNeededForQuorum(partition);
+        };
+    }
+
+    // The leader then admits no puts either, so its entries are small or free space.
+    private boolean isNeededForQuorum(int partition) {
+        return !raft.hasReachableQuorum(partition, node -> !site.getLevel(node).isAtLeast(SpaceLevel.CRITICAL));
+    }
+
+    private boolean hasQuorumBelow(int partition, SpaceLevel limit) {
+        return site.getLocalLevel() != SpaceLevel.EXHAUSTED
+                && raft.hasReachableQuorum(
+                        partition, node -> !site.getLevel(node).isAtLeast(limit));
+    }
+}

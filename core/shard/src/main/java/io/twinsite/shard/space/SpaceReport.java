@@ -1,0 +1,35 @@
+package io.twinsite.shard.space;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.MalformedDataException;
+import java.util.List;
+
+/**
+ * The state of a node's disk, which each shard sends to the same shard of its site's other nodes.
+ *
+ * @param bytesPerReplica the size of the node's engine, divided by the number of the shard's replicas
+ */
+public record SpaceReport(SpaceLevel level, long bytesPerReplica) {
+    private static final int FORMAT_VERSION = 1;
+    private static final List<SpaceLevel> LEVELS = List.of(SpaceLevel.values());
+
+    public static SpaceReport decode(byte[] frame, int length) {
+        var reader = new ByteReader(frame, 0, length);
+        int version = reader.readByte();
+        int levelCode = reader.readByte();
+        if (version != FORMAT_VERSION || levelCode >= LEVELS.size()) {
+            throw new MalformedDataException(
+                    "unknown space report: version=%d, level=%d".formatted(version, levelCode));
+        }
+        return new SpaceReport(LEVELS.get(levelCode), reader.readVarLong());
+    }
+
+    public byte[] encode() {
+        var writer = new ByteWriter();
+        writer.writeByte(FORMAT_VERSION);
+        writer.writeByte(LEVELS.indexOf(level));
+        writer.writeVarLong(bytesPerReplica);
+        return writer.toByteArray();
+    }
+}

@@ -1,0 +1,217 @@
+package io.twinsite.shard.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MapRevision;
+import io.twinsite.model.NodeClock;
+import io.twinsite.model.Site;
+import io.twinsite.shard.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+
+/** Three announcers at east and one at west, which share a wall clock. */
+final class MapEpochTest implements NodeClock {
+    private static final NodeId EAST_1 = new NodeId(Site.EAST, 1);
+    private static final NodeId EAST_2 = new NodeId(Site.EAST, 2);
+    private static final NodeId EAST_3 = new NodeId(Site.EAST, 3);
+    private static final NodeId WEST_1 = new NodeId(Site.WEST, 1);
+    private static final List<NodeId> EAST_NODES = List.of(EAST_1, EAST_2, EAST_3);
+    private static final List<NodeId> MEMBERS = List.of(EAST_1, EAST_2, EAST_3, WEST_1);
+    private static final long YEAR_NANOS = Duration.ofDays(365).toNanos();
+
+    private final Map<NodeId, LeaderDirectory> directories = new TreeMap<>();
+    private final Map<NodeId, LeaderAnnouncer> announcers = new TreeMap<>();
+    private final List<Announcement> crossSiteAnnouncements = new ArrayList<>();
+    private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V1);
+    private BiPredicate<NodeId, NodeId> isConnected = (_, _) -> true;
+    private long wallOffsetNanos = 50 * YEAR_NANOS;
+    private long nowNanos;
+
+    @Override
+    public long getWallNanos() {
+        return nowNanos + wallOffsetNanos;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return nowNanos;
+    }
+
+    @Test
+    void keepsFirstEpochAndFormatUntilVersionTwoIsActive() {
+        MEMBERS.forEach(this::startNode);
+        electLeader(EAST_1, 9);
+        assertThat(getAgreedRevision()).isEqualTo(new MapRevision(MapRevision.FIRST_EPOCH, 9));
+        assertThat(crossSiteAnnouncements)
+                .isNotEmpty()
+                .allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
+
+        clusterVersion.activateVersion(ClusterVersion.V2);
+        advanceSeconds(3);
+
+        assertThat(getAgreedRevision().epoch()).isGreaterThan(MapRevision.FIRST_EPOCH);
+    }
+
+    @Test
+    void sendsNoEpochsToOtherSiteBeforeVersionTwoIsActive() {
+        MEMBERS.forEach(this::startNode);
+        directories.get(EAST_2).enableEpochs();
+
+        electLeader(EAST_1, 1);
+
+        assertThat(getAgreedRevision().epoch()).isGreaterThan(MapRevision.FIRST_EPOCH);
+        assertThat(crossSiteAnnouncements)
+                .isNotEmpty()
+                .allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
+    }
+
+    @Test
+    void risesAfterEmptyStartWithoutLink() {
+        MapRevision oldRevision = startCluster();
+        cutLink();
+
+        EAST_NODES.forEach(this::startNode);
+        electLeader(EAST_2, 1);
+
+        assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+    }
+
+    @Test
+    void risesAfterEmptyStartWithClockBehindOnceLinkReturns() {
+        MapRevision oldRevision = startCluster();
+        cutLink();
+        wallOffsetNanos -= YEAR_NANOS;
+        EAST_NODES.forEach(this::startNode);
+        electLeader(EAST_2, 1);
+
+        isConnected = (_, _) -> true;
+        advanceSeconds(3);
+
+        assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+    }
+
+    @Test
+    void risesAfterRestartWithClockBehindAndWithoutLink() {
+        MapRevision oldRevision = startCluster();
+        MapEpochs storedEpochs = directories.get(EAST_1).getEpochs();
+        cutLink();
+        wallOffsetNanos -= YEAR_NANOS;
+
+        EAST_NODES.forEach(this::startNode);
+        directories.get(EAST_1).restoreEpochs(storedEpochs);
+        electLeader(EAST_2, 1);
+
+        assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+    }
+
+    @Test
+    void risesWhenTermGoesBackAndAgainAtEachRestart() {
+        MapRevision oldRevision = startCluster();
+
+        announcers.get(EAST_1).recordLeader(0, LeaderDirectory.NO_LEADER, 9);
+        electLeader(EAST_2, 1);
+
+        for (NodeId node : List.of(EAST_1, EAST_3)) {
+            assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+            oldRevision = getAgreedRevision();
+            startNode(node);
+            advanceSeconds(3);
+        }
+        assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+    }
+
+    @Test
+    void risesWhilePartitionHasNoLeader() {
+        MapRevision oldRevision = startCluster();
+
+        EAST_NODES.forEach(this::startNode);
+        advanceSeconds(10);
+
+        assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+    }
+
+    @Test
+    void startsNoEpochOnNodeThatIsIsolatedFromItsSite() {
+        MapRevision expectedRevision = startCluster();
+        isConnected = (sender, receiver) ->
+                sender.site() != receiver.site() || !List.of(sender, receiver).contains(EAST_3);
+
+        startNode(EAST_3);
+        advanceSeconds(30);
+
+        assertThat(directories.get(EAST_3).getRevision()).isLessThan(expectedRevision);
+        assertThat(directories.get(EAST_1).getRevision()).isEqualTo(expectedRevision);
+    }
+
+    @Test
+    void keepsEpochWhileTwoLocalNodesAreCutApart() {
+        startCluster();
+        isConnected = (sender, receiver) -> !List.of(sender, receiver).containsAll(List.of(EAST_2, EAST_3));
+        startNode(EAST_3);
+        advanceSeconds(10);
+        MapRevision expectedRevision = getAgreedRevision();
+
+        advanceSeconds(30);
+
+        assertThat(getAgreedRevision()).isEqualTo(expectedRevision);
+    }
+
+    private MapRevision startCluster() {
+        clusterVersion.activateVersion(ClusterVersion.V2);
+        MEMBERS.forEach(this::startNode);
+        electLeader(EAST_1, 9);
+        return getAgreedRevision();
+    }
+
+    private void startNode(NodeId node) {
+        var directory = new LeaderDirectory(node.site(), 1);
+        var announcer = new LeaderAnnouncer(
+                node,
+                this,
+                (receiver, _, buffer, length) -> deliverFrame(node, receiver, Arrays.copyOf(buffer, length)),
+                directory,
+                clusterVersion);
+        announcer.setMembers(MEMBERS);
+        directories.put(node, directory);
+        announcers.put(node, announcer);
+    }
+
+    private void deliverFrame(NodeId sender, NodeId receiver, byte[] frame) {
+        var announcement = Announcement.decode(frame, 1);
+        if (sender.site() != receiver.site()) {
+            crossSiteAnnouncements.add(announcement);
+        }
+        if (isConnected.test(sender, receiver)) {
+            announcers.get(receiver).receiveAnnouncement(sender, announcement);
+        }
+    }
+
+    private void cutLink() {
+        isConnected = (sender, receiver) -> sender.site() == receiver.site();
+    }
+
+    private void electLeader(NodeId node, long term) {
+        announcers.get(node).recordLeader(0, node.number(), term);
+        advanceSeconds(12);
+    }
+
+    private MapRevision getAgreedRevision() {
+        MapRevision revision = directories.get(EAST_1).getRevision();
+        assertThat(EAST_NODES).map(node -> directories.get(node).getRevision()).containsOnly(revision);
+        return revision;
+    }
+
+    private void advanceSeconds(int seconds) {
+        for (int tick = 0; tick < 10 * seconds; tick++) {
+            nowNanos += Duration.ofMillis(100).toNanos();
+            announcers.values().forEach(LeaderAnnouncer::tick);
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** Decides which nodes hold each partition's replicas. */
-package io.twinsite.node.placement;

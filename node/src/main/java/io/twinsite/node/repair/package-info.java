@@ -1,2 +1,0 @@
-/** Fetches copies of damaged document records from the other replicas of both sites. */
-package io.twinsite.node.repair;

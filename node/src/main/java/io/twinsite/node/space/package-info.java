@@ -1,2 +1,0 @@
-/** Decides what a site admits and stores while its disks are full. */
-package io.twinsite.node.space;

@@ -1,9 +1,0 @@
-package io.twinsite.store.api;
-
-/** A document's lock and queue. */
-public record LockStatus(
-        boolean locked,
-        long remainingMillis,
-        long queuedLocalWrites,
-        long queuedReplicatedWrites,
-        boolean lockQueued) {}

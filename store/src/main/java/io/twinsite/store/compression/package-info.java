@@ -1,2 +1,0 @@
-/** Compresses single bodies with zstd, and trains and shares a node's dictionaries. */
-package io.twinsite.store.compression;

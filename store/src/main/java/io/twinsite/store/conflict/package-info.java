@@ -1,2 +1,0 @@
-/** Stores, queries and purges a partition's conflict log. */
-package io.twinsite.store.conflict;

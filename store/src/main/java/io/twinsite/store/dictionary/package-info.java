@@ -1,2 +1,0 @@
-/** Decides when a partition's leader compresses, and replicates each dictionary before the bodies that need it. */
-package io.twinsite.store.dictionary;

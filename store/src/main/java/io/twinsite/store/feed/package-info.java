@@ -1,2 +1,0 @@
-/** Serves the change feed: from memory for recent changes, and from a document scan for older cursors. */
-package io.twinsite.store.feed;

@@ -1,2 +1,0 @@
-/** Implements locks and the durable queues of the writes that they defer (rule 5). */
-package io.twinsite.store.lock;

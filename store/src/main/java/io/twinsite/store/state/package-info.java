@@ -1,2 +1,0 @@
-/** Defines the format of a partition's Raft entries, and applies them to storage on every replica. */
-package io.twinsite.store.state;

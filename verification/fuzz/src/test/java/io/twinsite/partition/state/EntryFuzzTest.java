@@ -1,0 +1,26 @@
+package io.twinsite.partition.state;
+
+import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import java.util.ArrayList;
+
+class EntryFuzzTest {
+    @FuzzTest
+    void decodesEntry(byte[] input) {
+        assertRefusedOrStable(input, entry -> {
+            var header = new PartitionHeader();
+            ByteReader reader = EntryCodec.readHeader(entry, header);
+            var effects = new ArrayList<Effect>();
+            while (reader.hasRemaining()) {
+                effects.add(EntryCodec.readEffect(reader));
+            }
+            var writer = new ByteWriter();
+            EntryCodec.writeEntry(ClusterVersion.LATEST, new PartitionHeader(), header, effects, writer);
+            return writer.toByteArray();
+        });
+    }
+}

@@ -1,0 +1,129 @@
+package io.twinsite.simulation.check;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Response;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedWallClock;
+import io.twinsite.simulation.workload.Operation;
+import java.time.Duration;
+import java.util.stream.Stream;
+
+/**
+ * Rule 8: a wrong clock does not outlive its correction. Once all clocks are right, a write is dated at the true time
+ * unless its document's version is later, so it beats every older write to a key that was not written meanwhile. No
+ * tombstone is purged before both sites' clocks have passed its retention.
+ */
+final class ClockCorrection implements Invariant {
+    /** The time without faults in which every node hears from all the others. */
+    private static final Duration SETTLING_DURATION = Duration.ofMillis(2500);
+
+    /** Covers coarse wall clocks, and the timestamps that a lock's holder reserves for its losers. */
+    private static final long TOLERANCE_NANOS = Duration.ofMillis(300).toNanos();
+
+    private final SimulatedCluster cluster;
+    private final CommitHistory history;
+    private long lastNodeFaultNanos;
+
+    ClockCorrection(SimulatedCluster cluster, CommitHistory history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    @Override
+    public void onTimeElapsed(long elapsedNanos) {
+        long nowNanos = cluster.getScheduler().getNowNanos();
+        for (var node : cluster.getNodes()) {
+            var process = node.getProcess();
+            long faultNanos = process == null || process.isPaused()
+                    ? nowNanos
+                    : Math.max(process.getStartNanos(), node.getWallClock().getLastErrorNanos());
+            lastNodeFaultNanos = Math.max(lastNodeFaultNanos, faultNanos);
+        }
+    }
+
+    @Override
+    public void onOperationCompleted(Operation operation) {
+        if (!(operation.response() instanceof Response.Written written) || !isSettledAt(operation.startNanos())) {
+            return;
+        }
+        var document = history.getDocument(operation.site(), operation.getKey());
+        int index = document.findWriteIndex(written.version());
+        if (index < 1 || document.getStates().get(index).cas() != written.cas()) {
+            // An import answers with an earlier write's version.
+            return;
+        }
+        long boundNanos = cluster.getSettings().store().clockSkewBound().toNanos();
+        long minTimestamp = SimulatedWallClock.toTrueWallNanos(operation.startNanos());
+        long maxTimestamp = Math.max(
+                SimulatedWallClock.toTrueWallNanos(operation.endNanos()) + boundNanos,
+                document.getStates().get(index - 1).version().timestamp());
+        long timestamp = written.version().timestamp();
+        Violation.checkThat(
+                timestamp >= minTimestamp - TOLERANCE_NANOS
+                        && (timestamp <= maxTimestamp + TOLERANCE_NANOS
+                                || mayBeAtPurgeFloor(
+                                        cluster.getGroup(operation.site(), operation.getKey()), timestamp)),
+                "rule 8: a wrong clock dated a write after its correction",
+                operation,
+                Duration.ofNanos(timestamp - minTimestamp));
+        cluster.getScheduler().addCoverage("clock.checked_writes", 1);
+    }
+
+    @Override
+    public void onQuiescence() {
+        if (!history.areBothSitesIntact()) {
+            return;
+        }
+        long cutoffNanos =
+                SimulatedWallClock.toTrueWallNanos(cluster.getScheduler().getNowNanos())
+                        + getMaxCommonOffsetNanos()
+                        - cluster.getSettings().store().tombstoneRetention().toNanos();
+        for (var id : history.listDocumentIds()) {
+            var state = history.getDocument(id.site(), id.key()).getStates().getLast();
+            if (state.isDeleted() && state.version().timestamp() > cutoffNanos) {
+                var leader = cluster.findLeader(cluster.getGroup(id.site(), id.key()))
+                        .orElseThrow();
+                Violation.checkThat(
+                        leader.listDocuments().stream().map(Document::key).anyMatch(id.key()::equals),
+                        "rule 8: a tombstone was purged before both sites' clocks passed its retention",
+                        id,
+                        state);
+            }
+        }
+    }
+
+    private boolean isSettledAt(long timeNanos) {
+        onTimeElapsed(0);
+        long lastFaultNanos = Math.max(lastNodeFaultNanos, cluster.getNetwork().getLastFaultNanos());
+        return history.areBothSitesIntact() && timeNanos - lastFaultNanos >= SETTLING_DURATION.toNanos();
+    }
+
+    // A process that starts while both sites are ahead never saw the step, and may purge a tombstone from the future.
+    private boolean mayBeAtPurgeFloor(GroupId group, long timestamp) {
+        return timestamp
+                        <= SimulatedWallClock.toTrueWallNanos(
+                                        cluster.getScheduler().getNowNanos())
+                                + getMaxCommonOffsetNanos()
+                && cluster.getNodes().stream()
+                        .anyMatch(node -> node.getWallClock().hasStartedProcessAhead())
+                && history.listDocumentIds().stream()
+                        .filter(id -> cluster.getGroup(id.site(), id.key()).equals(group))
+                        .flatMap(id -> history.getDocument(id.site(), id.key()).getStates().stream())
+                        .anyMatch(state -> state.isDeleted()
+                                && state.version().timestamp() < timestamp
+                                && timestamp <= state.version().timestamp() + TOLERANCE_NANOS);
+    }
+
+    /** Returns the largest offset that a clock has had at each of the two sites. */
+    private long getMaxCommonOffsetNanos() {
+        return Stream.of(Site.values())
+                .mapToLong(site -> cluster.getNodes(site).stream()
+                        .mapToLong(node -> node.getWallClock().getMaxOffsetNanos())
+                        .max()
+                        .orElseThrow())
+                .min()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,59 @@
+package io.twinsite.simulation.check;
+
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.Change;
+import io.twinsite.simulation.workload.Operation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Everything that one site committed for one key. */
+final class DocumentHistory {
+    private final List<State> states = new ArrayList<>(List.of(new State(0, Change.Kind.DELETE, Version.NONE, 0)));
+    private final Map<Version, Mutation> streamedWrites = new LinkedHashMap<>();
+
+    /** The document from {@code commitNanos}, when the first replica applied the change, until the next state. */
+    record State(long commitNanos, Change.Kind kind, Version version, long cas) {
+        boolean isDeleted() {
+            return kind == Change.Kind.DELETE;
+        }
+    }
+
+    /** Returns the states in commit order; the first is the absent document. */
+    List<State> getStates() {
+        return states;
+    }
+
+    /** Returns this site's writes in stream order. */
+    Map<Version, Mutation> getStreamedWrites() {
+        return streamedWrites;
+    }
+
+    /** Returns the states that were current at some time during {@code operation}. */
+    List<State> listStatesDuring(Operation operation) {
+        return listStatesSince(operation.startNanos());
+    }
+
+    /** Returns the state that was current at {@code startNanos}, and all later ones. */
+    List<State> listStatesSince(long startNanos) {
+        return states.subList(Math.max(0, findLastIndex(state -> state.commitNanos() < startNanos)), states.size());
+    }
+
+    /** Returns the index of the state in which {@code version} was stored, or -1. */
+    int findWriteIndex(Version version) {
+        return findLastIndex(
+                state -> state.kind() != Change.Kind.IMPORT && state.version().equals(version));
+    }
+
+    /** Returns the index of the last matching state, or -1. */
+    int findLastIndex(Predicate<State> matcher) {
+        int index = states.size() - 1;
+        while (index >= 0 && !matcher.test(states.get(index))) {
+            index--;
+        }
+        return index;
+    }
+}

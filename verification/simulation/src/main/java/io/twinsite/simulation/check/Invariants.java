@@ -1,0 +1,74 @@
+package io.twinsite.simulation.check;
+
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Request;
+import io.twinsite.simulation.cluster.Disaster;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.workload.Operation;
+import java.util.List;
+
+/** Passes every observation to all the checkers. */
+public final class Invariants implements Invariant {
+    private final CommitHistory history;
+    private final Routing routing;
+    private final RecoveryRecords recoveryRecords;
+    private final List<Invariant> invariants;
+
+    public Invariants(SimulatedCluster cluster) {
+        history = new CommitHistory(cluster.getScheduler());
+        routing = new Routing(cluster, history);
+        recoveryRecords = new RecoveryRecords(cluster, history);
+        invariants = List.of(
+                new RaftSafety(history),
+                history,
+                new Linearizability(history),
+                new MonotonicVersions(history),
+                new WriteOutcomes(cluster, history),
+                new ExactlyOneVerdict(cluster, history),
+                new LockExclusion(cluster.getScheduler(), history),
+                new LockDeadline(cluster, history),
+                new Convergence(cluster, history),
+                new ClockCorrection(cluster, history),
+                new FeedCopies(cluster, history),
+                new RecoveryReads(cluster.getScheduler(), history),
+                recoveryRecords,
+                routing);
+    }
+
+    /** Returns whether the leaders have been stable for long enough to check every node's routes. */
+    public boolean isRoutingChecked() {
+        return routing.isComplete();
+    }
+
+    /** Limits the checks to what is still promised after {@code disaster}. */
+    public void recordDisaster(Disaster disaster) {
+        recoveryRecords.recordDisaster();
+        history.recordDisaster(disaster);
+    }
+
+    @Override
+    public void onRequestSent(Site site, Request request) {
+        invariants.forEach(invariant -> invariant.onRequestSent(site, request));
+    }
+
+    @Override
+    public void onOperationCompleted(Operation operation) {
+        invariants.forEach(invariant -> invariant.onOperationCompleted(operation));
+    }
+
+    @Override
+    public void onEntriesApplied(Replica replica) {
+        invariants.forEach(invariant -> invariant.onEntriesApplied(replica));
+    }
+
+    @Override
+    public void onTimeElapsed(long elapsedNanos) {
+        invariants.forEach(invariant -> invariant.onTimeElapsed(elapsedNanos));
+    }
+
+    @Override
+    public void onQuiescence() {
+        invariants.forEach(Invariant::onQuiescence);
+    }
+}

@@ -1,0 +1,89 @@
+package io.twinsite.simulation.cluster;
+
+import io.twinsite.partition.compression.CompressionSettings;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.RaftSettings;
+import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.ShardSettings;
+import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.wal.WalOptions;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One run's configuration. Buffers and thresholds are mostly tiny, so that a short run reaches the code for log
+ * compaction, snapshots, fragmentation, elision, discarding and overload.
+ *
+ * @param wallClockResolution a coarse value makes the two sites issue equal timestamps
+ */
+public record ClusterSettings(
+        int nodesPerSite,
+        int partitionCount,
+        int shardCount,
+        Duration wallClockResolution,
+        WalOptions wal,
+        EngineOptions engine,
+        int engineSegmentBytes,
+        RaftSettings raft,
+        StoreSettings store,
+        ReplicatorSettings replicator,
+        CompressionSettings compression) {
+
+    /** Draws the settings. {@code nodesPerSite} is 0 for a random small cluster. */
+    public static ClusterSettings drawSettings(Scheduler scheduler, int nodesPerSite) {
+        int nodeCount = nodesPerSite > 0 ? nodesPerSite : scheduler.pickElement(List.of(3, 3, 3, 4, 5));
+        int partitionCount =
+                nodesPerSite > 0 ? 2 * Integer.highestOneBit(nodesPerSite) : scheduler.pickElement(List.of(1, 2, 4));
+        int shardCount = Math.min(partitionCount, scheduler.pickElement(List.of(1, 2, 4)));
+        return new ClusterSettings(
+                nodeCount,
+                partitionCount,
+                shardCount,
+                scheduler.pickElement(List.of(Duration.ofNanos(1), Duration.ofMillis(250))),
+                new WalOptions(shardCount, 64 << 10, scheduler.pickElement(List.of(2, 4, 32))),
+                EngineOptions.createDefault(partitionCount, shardCount)
+                        .withFlushPolicy(
+                                scheduler.pickElement(List.of(16 << 10, 1 << 20)),
+                                Duration.ofMillis(scheduler.pickElement(List.of(50, 300, 5000)))),
+                scheduler.pickElement(List.of(1 << 10, 4 << 10, 32 << 10)),
+                drawRaftSettings(scheduler, partitionCount),
+                drawStoreSettings(scheduler),
+                new ReplicatorSettings(
+                        ReplicatorSettings.DEFAULTS.frameInterval(),
+                        ReplicatorSettings.DEFAULTS.acknowledgementInterval(),
+                        scheduler.pickElement(List.of(Duration.ZERO, ReplicatorSettings.DEFAULTS.elisionThreshold()))),
+                scheduler.drawBoolean(0.25)
+                        ? new CompressionSettings(256, 8 << 10, Duration.ofMinutes(5))
+                        : CompressionSettings.DEFAULTS);
+    }
+
+    public boolean mayDiscardBodies() {
+        return store.backlogBudgetBytes() < StoreSettings.DEFAULTS.backlogBudgetBytes();
+    }
+
+    ShardSettings toShardSettings(NodeId nodeId) {
+        long maxWalBytes = 2L * wal.segmentBytes() * wal.retainedSegmentCount();
+        return new ShardSettings(nodeId, partitionCount, shardCount, maxWalBytes, raft, store, replicator);
+    }
+
+    private static RaftSettings drawRaftSettings(Scheduler scheduler, int partitionCount) {
+        var defaults = RaftSettings.createDefault(partitionCount);
+        return new RaftSettings(
+                defaults.groupIdLimit(),
+                defaults.electionTimeoutMillis(),
+                scheduler.pickElement(List.of(8 << 10, defaults.peerWindowBytes())),
+                scheduler.pickElement(List.of(0L, defaults.entryCacheBytes())),
+                scheduler.pickElement(List.of(1 << 10, defaults.snapshotChunkBytes())),
+                scheduler.pickElement(List.of(1, defaults.maxConcurrentSnapshots())),
+                scheduler.pickElement(List.of(256L << 10, defaults.snapshotBytesPerSecond())));
+    }
+
+    private static StoreSettings drawStoreSettings(Scheduler scheduler) {
+        var defaults = StoreSettings.DEFAULTS;
+        return defaults.withRetentions(Duration.ofMillis(scheduler.pickElement(List.of(1, 500, 60_000))), null)
+                .withMemoryBudgets(scheduler.drawBoolean(0.2) ? 8 << 10 : defaults.maxPendingBytes(), 64 << 10)
+                .withEntryFragmentBytes(scheduler.drawBoolean(0.4) ? 1 << 10 : defaults.entryFragmentBytes())
+                .withBacklogBudget(scheduler.drawBoolean(0.2) ? 2 << 10 : defaults.backlogBudgetBytes());
+    }
+}

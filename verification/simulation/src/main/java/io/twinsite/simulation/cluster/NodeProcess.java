@@ -1,0 +1,254 @@
+package io.twinsite.simulation.cluster;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.NodeClock;
+import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.ShardEnvironment;
+import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.space.DiskMonitor;
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.logstructured.LogStructuredEngine;
+import io.twinsite.storage.memory.MemoryEnvironment;
+import io.twinsite.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One boot of a server: drives its shards and its log writer as the server's threads do. */
+public final class NodeProcess {
+    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(Shard.TICK_INTERVAL_MILLIS);
+    private static final Duration MAX_TURN_DURATION = Duration.ofMillis(1);
+    private static final Duration MAX_SYNC_DURATION = Duration.ofMillis(4);
+    private static final Duration MAX_SLOW_SYNC_DURATION = Duration.ofMillis(400);
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNode node;
+    private final DiskMonitor diskMonitor;
+    private final WriteAheadLog wal;
+    private final MemoryEnvironment engineEnvironment;
+    private final LogStructuredEngine engine;
+    private final DictionaryRegistry dictionaries;
+    private final LeaderDirectory leaders;
+    private final List<Shard> shards = new ArrayList<>();
+    private final List<Runnable> pausedSteps = new ArrayList<>();
+    private final boolean[] isFlushScheduled;
+    private final long startNanos;
+    private boolean isSyncing;
+    private boolean isSyncSlow;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    NodeProcess(SimulatedCluster cluster, SimulatedNode node) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.node = node;
+        this.startNanos = scheduler.getNowNanos();
+        var settings = cluster.getSettings();
+        node.getDisks().walDisk().setFreeBytes(node.getVolume()::getUsableBytes);
+        node.getDisks().engine().setFreeBytes(node.getVolume()::getUsableBytes);
+        diskMonitor = new DiskMonitor(node.getVolume(), SimulatedVolume.RESERVE);
+        wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.wal());
+        engineEnvironment = new MemoryEnvironment(scheduler, node.getDisks().engine());
+        engine = new LogStructuredEngine(engineEnvironment, settings.engine(), settings.engineSegmentBytes());
+        dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
+        leaders = new LeaderDirectory(node.getId().site(), settings.partitionCount());
+        isFlushScheduled = new boolean[settings.shardCount()];
+        var clock = new SimulatedClock(
+                scheduler,
+                node,
+                settings.wallClockResolution().toNanos(),
+                node.bootIfStopped(
+                        scheduler.getRandom().nextLong(Duration.ofDays(1).toNanos())),
+                startNanos);
+        try {
+            while (shards.size() < settings.shardCount()) {
+                shards.add(openShard(shards.size(), clock));
+            }
+        } catch (StorageException failure) {
+            close();
+            throw failure;
+        }
+        var holders = HolderReports.startCollecting(cluster, node, this, clock);
+        shards.forEach(shard -> shard.setHolderFinder(holders::findNodes));
+        shards.forEach(this::scheduleTick);
+        pollDisk();
+    }
+
+    public long getStartNanos() {
+        return startNanos;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    public MemoryEnvironment getEngineEnvironment() {
+        return engineEnvironment;
+    }
+
+    public LeaderDirectory getLeaders() {
+        return leaders;
+    }
+
+    /** Returns the shard of {@code partition}; a shard's index is also its first partition. */
+    Shard getShard(int partition) {
+        return shards.get(partition % shards.size());
+    }
+
+    public void setSyncSlow(boolean isSyncSlow) {
+        this.isSyncSlow = isSyncSlow;
+    }
+
+    public void setPaused(boolean isPaused) {
+        this.isPaused = isPaused;
+        engineEnvironment.setPaused(isPaused);
+        var steps = List.copyOf(pausedSteps);
+        pausedSteps.clear();
+        steps.forEach(this::runStep);
+    }
+
+    /** Passes {@code input} to the shard of {@code partition}, and schedules the end of its turn. */
+    public void deliverInput(int partition, Consumer<Shard> input) {
+        var shard = getShard(partition);
+        runStep(() -> {
+            scheduleFlush(shard);
+            runObserved(shard, input);
+        });
+    }
+
+    public void deliverToAllShards(Consumer<Shard> input) {
+        shards.forEach(shard -> deliverInput(shard.getIndex(), input));
+    }
+
+    void close() {
+        isClosed = true;
+        for (var shard : shards) {
+            for (var counter : StoreCounter.values()) {
+                scheduler.addCoverage(
+                        "store." + counter.name().toLowerCase(Locale.ROOT),
+                        shard.getStoreContext().getCounters().getCount(counter));
+            }
+            scheduler.addCoverage(
+                    "repair.records", shard.getRecordRepairer().getStatus().repairedRecordCount());
+            scheduler.addCoverage("repair.replicas", shard.getRaft().getRepairCount());
+            shard.close();
+        }
+        dictionaries.close();
+        engine.close();
+        scheduler.addCoverage(
+                "engine.segments_deleted",
+                node.getDisks().engine().segmentDisk().takeDeletedFileCount());
+        scheduler.addCoverage("engine.prefetches", engineEnvironment.getPrefetchCount());
+    }
+
+    private Shard openShard(int shardIndex, NodeClock clock) {
+        ShardTransport transport = (target, kind, buffer, length) ->
+                cluster.sendFrame(node, target, shardIndex, kind, Arrays.copyOf(buffer, length));
+        var environment = new ShardEnvironment(
+                clock,
+                scheduler.getRandom().split(),
+                wal,
+                engine,
+                dictionaries,
+                transport,
+                leaders,
+                ClusterVersion.createLatest());
+        var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId()), environment);
+        shard.openReplicas(cluster.getInitialMemberships());
+        shard.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());
+        return shard;
+    }
+
+    private void runStep(Runnable step) {
+        if (isClosed) {
+            return;
+        }
+        if (isPaused) {
+            pausedSteps.add(step);
+            return;
+        }
+        try {
+            step.run();
+        } catch (StorageException failure) {
+            node.haltProcess(failure);
+        }
+    }
+
+    private void runObserved(Shard shard, Consumer<Shard> action) {
+        try {
+            action.accept(shard);
+        } finally {
+            cluster.observeShard(node, this, shard);
+        }
+    }
+
+    private void scheduleTick(Shard shard) {
+        scheduler.scheduleAfter(
+                scheduler.getRandom().nextLong(TICK_INTERVAL_NANOS, 2 * TICK_INTERVAL_NANOS),
+                () -> deliverInput(shard.getIndex(), _ -> {
+                    shard.tick();
+                    scheduleTick(shard);
+                }));
+    }
+
+    private void pollDisk() {
+        var level = diskMonitor.pollLevel(wal, engine);
+        scheduler.addCoverage("disk." + level.name().toLowerCase(Locale.ROOT), 1);
+        shards.forEach(shard -> shard.setDiskState(level, diskMonitor.getEngineBytes()));
+        scheduler.scheduleAfter(DiskMonitor.POLL_INTERVAL.toNanos(), () -> runStep(this::pollDisk));
+    }
+
+    private void scheduleFlush(Shard shard) {
+        if (!isFlushScheduled[shard.getIndex()]) {
+            isFlushScheduled[shard.getIndex()] = true;
+            scheduler.scheduleWithin(MAX_TURN_DURATION, () -> runStep(() -> flushShard(shard)));
+        }
+    }
+
+    private void flushShard(Shard shard) {
+        isFlushScheduled[shard.getIndex()] = false;
+        runObserved(shard, Shard::flush);
+        if (shard.hasPendingWork()) {
+            scheduleFlush(shard);
+        }
+        startCommit();
+    }
+
+    private void startCommit() {
+        if (isSyncing || !wal.hasSubmittedBatches()) {
+            return;
+        }
+        isSyncing = true;
+        writeCommit();
+    }
+
+    private void writeCommit() {
+        wal.writeCommit();
+        if (wal.isWaitingForSpace()) {
+            scheduler.addCoverage("disk.log_waits", 1);
+            scheduler.scheduleAfter(DiskFull.RETRY_INTERVAL_NANOS, () -> runStep(this::writeCommit));
+            return;
+        }
+        scheduler.scheduleWithin(
+                isSyncSlow ? MAX_SLOW_SYNC_DURATION : MAX_SYNC_DURATION, () -> runStep(this::finishCommit));
+    }
+
+    private void finishCommit() {
+        wal.syncCommit(shardIndex -> scheduler.scheduleAfter(0, () -> deliverInput(shardIndex, Shard::onWalSynced)));
+        isSyncing = false;
+        startCommit();
+    }
+}

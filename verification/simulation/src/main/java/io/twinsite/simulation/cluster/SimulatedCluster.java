@@ -1,0 +1,172 @@
+package io.twinsite.simulation.cluster;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.Partition;
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.raft.Membership;
+import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.placement.InitialPlacement;
+import io.twinsite.shard.placement.SiteReplicas;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Both sites' machines and the network between them. */
+public final class SimulatedCluster {
+    private final Scheduler scheduler;
+    private final ClusterSettings settings;
+    private final SimulatedNetwork network;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<GroupId> groups = new ArrayList<>();
+    private final List<Membership> initialMemberships;
+    // Weak keys release the engines of ended processes. The map is never iterated, so runs stay deterministic.
+    private final WeakHashMap<Partition, Long> observedIndexes = new WeakHashMap<>();
+    private Consumer<Replica> applyListener = _ -> {};
+
+    public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
+        this.scheduler = scheduler;
+        this.settings = settings;
+        this.network = new SimulatedNetwork(scheduler, Site.values().length * settings.nodesPerSite());
+        var racksByNode = new TreeMap<Integer, String>();
+        IntStream.rangeClosed(1, settings.nodesPerSite()).forEach(number -> racksByNode.put(number, "rack-" + number));
+        initialMemberships = InitialPlacement.computeMemberships(racksByNode, settings.partitionCount());
+        for (var site : Site.values()) {
+            racksByNode
+                    .keySet()
+                    .forEach(number -> nodes.add(new SimulatedNode(this, new NodeId(site, number), nodes.size())));
+            IntStream.range(0, settings.partitionCount())
+                    .forEach(partition -> groups.add(new GroupId(site, partition)));
+        }
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public ClusterSettings getSettings() {
+        return settings;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public List<GroupId> getGroups() {
+        return groups;
+    }
+
+    public GroupId getGroup(Site site, Key key) {
+        return new GroupId(site, key.getPartition(settings.partitionCount()));
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return nodes;
+    }
+
+    public List<SimulatedNode> getNodes(Site site) {
+        int firstIndex = getNode(new NodeId(site, 1)).getIndex();
+        return nodes.subList(firstIndex, firstIndex + settings.nodesPerSite());
+    }
+
+    public SimulatedNode getNode(NodeId id) {
+        return nodes.get((id.site().getId() - 1) * settings.nodesPerSite() + id.number() - 1);
+    }
+
+    /** Returns the group's replicas in running processes, paused ones included. */
+    public List<Replica> listReplicas(GroupId group) {
+        var replicas = new ArrayList<Replica>();
+        for (var node : getNodes(group.site())) {
+            var process = node.getProcess();
+            var partition =
+                    process == null ? null : process.getShard(group.partition()).findPartition(group.partition());
+            if (process != null && partition != null) {
+                replicas.add(new Replica(group, node, process, partition));
+            }
+        }
+        return replicas;
+    }
+
+    /** Returns, of the unpaused replicas that consider themselves leader, the one that has applied the most. */
+    public Optional<Replica> findLeader(GroupId group) {
+        return listReplicas(group).stream()
+                .filter(replica ->
+                        replica.partition().isLeader() && !replica.process().isPaused())
+                .max(Comparator.comparingLong(replica -> replica.partition().getAppliedIndex()));
+    }
+
+    /** Returns the reports of the nodes of {@code site} that are running and not paused. */
+    public SiteReplicas collectReplicas(Site site) {
+        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        for (SimulatedNode node : getNodes(site)) {
+            NodeProcess process = node.getProcess();
+            if (process != null && !process.isPaused()) {
+                var statuses = new ArrayList<GroupStatus>();
+                process.deliverToAllShards(shard -> statuses.addAll(SiteReplicas.listStatuses(shard.getRaft())));
+                statusesByNode.put(node.getId().number(), statuses);
+            }
+        }
+        return new SiteReplicas(settings.partitionCount(), statusesByNode);
+    }
+
+    /** Sets the listener that runs after every step in which a replica's applied index changed. */
+    public void setApplyListener(Consumer<Replica> applyListener) {
+        this.applyListener = applyListener;
+    }
+
+    List<Membership> getInitialMemberships() {
+        return initialMemberships;
+    }
+
+    void observeShard(SimulatedNode node, NodeProcess process, Shard shard) {
+        for (int index = shard.getIndex(); index < settings.partitionCount(); index += settings.shardCount()) {
+            var partition = shard.findPartition(index);
+            if (partition != null && observedIndexes.getOrDefault(partition, 0L) != partition.getAppliedIndex()) {
+                observedIndexes.put(partition, partition.getAppliedIndex());
+                applyListener.accept(new Replica(new GroupId(node.getId().site(), index), node, process, partition));
+            }
+        }
+    }
+
+    // A delayed frame reaches whichever process runs when it arrives, also a later boot.
+    void sendFrame(SimulatedNode sender, NodeId target, int shardIndex, FrameKind kind, byte[] frame) {
+        scheduler.traceOutput(Arrays.hashCode(frame));
+        sendToProcess(
+                sender,
+                getNode(target),
+                process -> process.deliverInput(shardIndex, shard -> deliverFrame(shard, sender.getId(), kind, frame)));
+    }
+
+    /** Sends {@code notification} through the network to every shard of every other node. */
+    public void notifyPeers(SimulatedNode sender, Consumer<Shard> notification) {
+        for (var peer : nodes) {
+            if (peer != sender) {
+                sendToProcess(sender, peer, process -> process.deliverToAllShards(notification));
+            }
+        }
+    }
+
+    private void sendToProcess(SimulatedNode sender, SimulatedNode receiver, Consumer<NodeProcess> onArrival) {
+        network.sendFrame(sender, receiver, () -> {
+            var process = receiver.getProcess();
+            if (process != null) {
+                onArrival.accept(process);
+            }
+        });
+    }
+
+    // As in the server, the buffer is longer than the frame, and is overwritten afterwards.
+    private static void deliverFrame(Shard shard, NodeId sender, FrameKind kind, byte[] frame) {
+        byte[] buffer = Arrays.copyOf(frame, frame.length + 1);
+        shard.receiveFrame(sender, kind, buffer, frame.length);
+        Arrays.fill(buffer, (byte) -1);
+    }
+}

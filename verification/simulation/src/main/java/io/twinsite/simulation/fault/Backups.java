@@ -1,0 +1,64 @@
+package io.twinsite.simulation.fault;
+
+import io.twinsite.model.Site;
+import io.twinsite.shard.NodeId;
+import io.twinsite.simulation.cluster.NodeDisks;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Copies of all nodes' disks, each set taken at one instant. */
+final class Backups {
+    private final SimulatedCluster cluster;
+    private final List<Map<NodeId, NodeDisks>> backups = new ArrayList<>();
+    private final Map<Site, Integer> firstUsableIndexes = new TreeMap<>();
+
+    Backups(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void takeBackup() {
+        var disksByNode = new TreeMap<NodeId, NodeDisks>();
+        cluster.getNodes().forEach(node -> disksByNode.put(node.getId(), copyDisks(node.getDisks())));
+        backups.add(disksByNode);
+    }
+
+    /** Stops {@code node} and gives it an older copy of its disks. */
+    void restoreNode(SimulatedNode node) {
+        int firstIndex = firstUsableIndexes.getOrDefault(node.getId().site(), 0);
+        restoreDisks(node, cluster.getScheduler().pickElement(backups.subList(firstIndex, backups.size())));
+    }
+
+    /** Stops the nodes of {@code site} and gives them their disks from any one backup. */
+    void restoreSite(Site site) {
+        restoreSite(site, cluster.getScheduler().pickElement(backups));
+    }
+
+    private void restoreSite(Site site, Map<NodeId, NodeDisks> disksByNode) {
+        cluster.getNodes(site).forEach(node -> restoreDisks(node, disksByNode));
+        // A restore keeps the history ID and reuses terms and indexes, so Raft cannot recognize a disk that holds the
+        // abandoned entries. docs/disaster-recovery.md forbids starting a node with one.
+        firstUsableIndexes.put(site, backups.size());
+        takeBackup();
+    }
+
+    void restoreLatestBackup(Site site) {
+        restoreSite(site, backups.getLast());
+    }
+
+    void wipeSite(Site site) {
+        cluster.getNodes(site).forEach(node -> node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings())));
+    }
+
+    private void restoreDisks(SimulatedNode node, Map<NodeId, NodeDisks> disksByNode) {
+        node.replaceDisks(copyDisks(Objects.requireNonNull(disksByNode.get(node.getId()))));
+    }
+
+    private NodeDisks copyDisks(NodeDisks disks) {
+        return disks.copyDurableState(cluster.getScheduler().getRandom());
+    }
+}

@@ -1,0 +1,250 @@
+package io.twinsite.simulation.fault;
+
+import io.twinsite.model.Site;
+import io.twinsite.raft.GroupStatus.BlockedCause;
+import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.RecoveryPlanner;
+import io.twinsite.shard.placement.SiteReplicas;
+import io.twinsite.simulation.cluster.Disaster;
+import io.twinsite.simulation.cluster.Disaster.Kind;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** The faults after which one site goes backward (rule 10), and the operator who forces its recovery. */
+final class Disasters {
+    private static final Duration RECOVERY_DELAY = Duration.ofMillis(1200);
+    private static final Duration CUT_DURATION = Duration.ofSeconds(4);
+    private static final Duration MIN_DISASTER_INTERVAL = Duration.ofSeconds(6);
+    private static final Duration BACKLOG_RESTORE_DELAY = Duration.ofSeconds(7);
+    private static final int OVERRIDE_COUNT = 8;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final Backups backups;
+    private final DiskFaults diskFaults;
+    private final PlacementFaults placement;
+    private final Site site;
+    private final Consumer<Disaster> listener;
+    private long disasterNanos;
+    private boolean hasOperator;
+    private boolean hasRestoredDuringCut;
+
+    Disasters(
+            SimulatedCluster cluster,
+            Backups backups,
+            DiskFaults diskFaults,
+            PlacementFaults placement,
+            Consumer<Disaster> listener) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.backups = backups;
+        this.diskFaults = diskFaults;
+        this.placement = placement;
+        this.site = scheduler.pickElement(List.of(Site.values()));
+        this.listener = listener;
+    }
+
+    /** Adds one kind of disaster to the {@code faults} of a run, or makes it the only fault. */
+    void addRandomFault(List<Fault> faults) {
+        var restoreWithLink = new Fault("site_restore_with_link", _ -> restoreSiteWithLink());
+        Fault fault = scheduler.pickElement(List.of(
+                restoreWithLink,
+                new Fault("majority_loss", _ -> stopTwoNodes()),
+                new Fault("two_empty_disks", _ -> wipeTwoNodes()),
+                new Fault("site_restore", _ -> restartSite(Kind.RESTORE, backups::restoreSite)),
+                new Fault("site_restore_during_cut", _ -> restoreSiteDuringCut()),
+                new Fault("site_restore_of_backlog", _ -> restoreBacklog()),
+                new Fault("site_wipe", _ -> wipeSite(Kind.WIPE)),
+                new Fault("site_wipe_during_cut", _ -> wipeSiteDuringCut(Kind.WIPE)),
+                new Fault("site_wipe_with_override", _ -> wipeSiteDuringCut(Kind.WIPE_WITH_OVERRIDE)),
+                new Fault("site_rebuild", _ -> rebuildPartition())));
+        if (fault.equals(restoreWithLink)) {
+            faults.clear();
+        }
+        faults.add(fault);
+    }
+
+    /** Occurs once per run, and forces a recovery unless the nodes return first. */
+    private Runnable stopTwoNodes() {
+        if (hasOperator) {
+            return Fault.SKIPPED;
+        }
+        List<SimulatedNode> nodes = pickTwoNodes();
+        // The recovery discards both nodes' data, so a record that is damaged on the survivor would lose all three
+        // copies. Only a client's write or an operator ends such a loss (docs/repair.md).
+        if (cluster.getNodes(site).stream()
+                .anyMatch(node -> !nodes.contains(node) && diskFaults.mayHaveDamagedRecords(node))) {
+            return Fault.SKIPPED;
+        }
+        recordDisaster(Kind.PARTIAL);
+        nodes.forEach(SimulatedNode::cutPower);
+        scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), this::forceRecovery);
+        // A sole survivor may restart or lose its disk too, after which the operator must recover again.
+        startOperator(() -> true);
+        return () -> nodes.forEach(SimulatedNode::startProcess);
+    }
+
+    /** Leaves every checker on until a recovery is forced, so a partition that elects a stale replica fails the run. */
+    private Runnable wipeTwoNodes() {
+        startOperator(() -> isAnyReplicaBlockedBy(BlockedCause.MAJORITY_LOST, BlockedCause.LOG_INCOMPLETE));
+        return diskFaults.wipeNodes(pickTwoNodes());
+    }
+
+    private Runnable wipeSite(Kind kind) {
+        // After a clock step, a disk from before the wipe can appear to hold the newer history.
+        startOperator(() -> isAnyReplicaBlockedBy(BlockedCause.CONFLICTING_HISTORIES));
+        return restartSite(kind, backups::wipeSite);
+    }
+
+    private Runnable wipeSiteDuringCut(Kind kind) {
+        if (!isDisasterDue()) {
+            return Fault.SKIPPED;
+        }
+        Runnable healLink = cutLink();
+        Runnable startNodes = wipeSite(kind);
+        return () -> {
+            startNodes.run();
+            scheduler.scheduleAfter(CUT_DURATION.toNanos(), healLink);
+            // Some of the overrides come after the cut, and interrupt a copy.
+            for (int count = 0; kind == Kind.WIPE_WITH_OVERRIDE && count < OVERRIDE_COUNT; count++) {
+                scheduler.scheduleWithin(CUT_DURATION.multipliedBy(3).dividedBy(2), this::serveEmpty);
+            }
+        };
+    }
+
+    private void serveEmpty() {
+        new ProcessFaults(cluster).runOnLeader(cluster.getNodes(site).getFirst(), leader -> {
+            if (leader.partition().isLeader() && leader.partition().isAwaitingPeer()) {
+                scheduler.addCoverage("recovery.overrides", 1);
+                leader.partition().getOutboundStream().serveEmpty(() -> {});
+            }
+        });
+    }
+
+    /** Occurs once per run, because the checkers record a site's history only until its first disaster. */
+    private Runnable restoreSiteWithLink() {
+        return disasterNanos == 0 && isDisasterDue()
+                ? restartSite(Kind.RESTORE_WITH_LINK, backups::restoreSite)
+                : Fault.SKIPPED;
+    }
+
+    /** Returns whether the site has had time to take writes since the start, and since the latest disaster. */
+    private boolean isDisasterDue() {
+        return scheduler.getNowNanos() - disasterNanos > MIN_DISASTER_INTERVAL.toNanos();
+    }
+
+    /**
+     * Occurs once per run. The site receives nothing between the backup and the restore, and then writes past its old
+     * position, so that only the branch of its stream reveals the restore.
+     */
+    private Runnable restoreSiteDuringCut() {
+        if (hasRestoredDuringCut) {
+            return Fault.SKIPPED;
+        }
+        hasRestoredDuringCut = true;
+        Runnable healLink =
+                cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != site && receiver.site() == site);
+        backups.takeBackup();
+        return () -> {
+            restartSite(Kind.RESTORE, backups::restoreLatestBackup).run();
+            scheduler.scheduleAfter(CUT_DURATION.toNanos(), healLink);
+        };
+    }
+
+    /**
+     * Occurs once, and early enough to end before the other faults do. The backup holds unsent writes of a leader that
+     * has had no handshake, which the site sends again after the other site may have deleted and purged their documents.
+     */
+    private Runnable restoreBacklog() {
+        if (hasRestoredDuringCut || scheduler.getNowNanos() > BACKLOG_RESTORE_DELAY.toNanos()) {
+            return Fault.SKIPPED;
+        }
+        hasRestoredDuringCut = true;
+        Runnable healLink = cutLink();
+        cluster.getNodes(site).forEach(SimulatedNode::killProcess);
+        cluster.getNodes(site).forEach(SimulatedNode::startProcess);
+        scheduler.scheduleAfter(CUT_DURATION.toNanos(), () -> {
+            backups.takeBackup();
+            healLink.run();
+        });
+        scheduler.scheduleAfter(
+                BACKLOG_RESTORE_DELAY.toNanos(),
+                () -> restartSite(Kind.RESTORE, backups::restoreLatestBackup).run());
+        return Fault.NO_UNDO;
+    }
+
+    private Runnable cutLink() {
+        return cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != receiver.site());
+    }
+
+    private Runnable restartSite(Kind kind, Consumer<Site> diskReplacement) {
+        recordDisaster(kind);
+        diskReplacement.accept(site);
+        return () -> cluster.getNodes(site).forEach(SimulatedNode::startProcess);
+    }
+
+    private Runnable rebuildPartition() {
+        recordDisaster(Kind.PARTIAL);
+        return new ProcessFaults(cluster)
+                .runOnLeader(
+                        cluster.getNodes(site).getFirst(),
+                        leader -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+    }
+
+    private void startOperator(BooleanSupplier isRecoveryPermitted) {
+        if (!hasOperator) {
+            hasOperator = true;
+            placement.startCoordinator(site);
+            scheduleInspection(isRecoveryPermitted);
+        }
+    }
+
+    private void scheduleInspection(BooleanSupplier isRecoveryPermitted) {
+        scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), () -> {
+            int reportingCount =
+                    cluster.collectReplicas(site).getReportingNodes().size();
+            if (reportingCount == cluster.getSettings().nodesPerSite() && isRecoveryPermitted.getAsBoolean()) {
+                forceRecovery();
+            }
+            scheduleInspection(isRecoveryPermitted);
+        });
+    }
+
+    private void forceRecovery() {
+        SiteReplicas replicas = cluster.collectReplicas(site);
+        if (replicas.getReportingNodes().isEmpty()) {
+            return;
+        }
+        for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas, node -> "rack-" + node)) {
+            recordDisaster(Kind.PARTIAL);
+            placement.executeOrder(site, order);
+        }
+    }
+
+    private boolean isAnyReplicaBlockedBy(BlockedCause... causes) {
+        return cluster.getGroups().stream()
+                .filter(group -> group.site() == site)
+                .flatMap(group -> cluster.listReplicas(group).stream())
+                .map(replica -> replica.getRaftStatus().blockedCause())
+                .anyMatch(List.of(causes)::contains);
+    }
+
+    private List<SimulatedNode> pickTwoNodes() {
+        var nodes = new ArrayList<>(cluster.getNodes(site));
+        Collections.shuffle(nodes, scheduler.getRandom());
+        return nodes.subList(0, 2);
+    }
+
+    private void recordDisaster(Kind kind) {
+        disasterNanos = scheduler.getNowNanos();
+        listener.accept(new Disaster(site, kind));
+        diskFaults.recordDisaster(site);
+    }
+}

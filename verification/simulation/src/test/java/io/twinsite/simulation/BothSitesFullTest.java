@@ -1,0 +1,89 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static io.twinsite.model.Site.WEST;
+import static io.twinsite.simulation.ScenarioCluster.hasError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Site;
+import io.twinsite.model.StreamControls;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.RaftSettings;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedVolume;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Two sites fill their disks with backlog during an outage, so that each frees space only if the other takes more. */
+class BothSitesFullTest {
+    /** One reserve per second. An unlimited simulated link could fill the reserve between two measurements of the disk. */
+    private static final StreamControls LINK_LIMIT = new StreamControls(false, SimulatedVolume.RESERVE.reserveBytes());
+
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS, createRaftSettings());
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+    private final Scheduler scheduler = cluster.getScheduler();
+    private int nextKeyIndex;
+
+    @Test
+    void resumesAtSitesThatAreBothFullOfReplacedBodies() {
+        fillAndDrainBothSites(8);
+
+        scenario.waitUntil(() ->
+                Stream.of(Site.values()).allMatch(site -> scenario.putDocument(site, 0) instanceof Response.Written));
+    }
+
+    @Test
+    void drainsSitesThatAreBothFullOfNewDocuments() {
+        fillAndDrainBothSites(Integer.MAX_VALUE);
+
+        assertThat(scenario.getDocument(EAST, 2 * (nextKeyIndex - 2) + WEST.getId()))
+                .isInstanceOf(Response.Found.class);
+    }
+
+    /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. */
+    private void fillAndDrainBothSites(int keyCount) {
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(3 * reserveBytes));
+        for (var group : cluster.getGroups()) {
+            var leader = cluster.findLeader(group).orElseThrow();
+            leader.process()
+                    .deliverInput(
+                            group.partition(),
+                            _ -> leader.partition().getOutboundStream().setControls(LINK_LIMIT, () -> {}));
+        }
+        var healLink = scenario.cutLink();
+        for (var site : Site.values()) {
+            scenario.waitUntil(() -> hasError(
+                    scenario.putDocument(site, nextKeyIndex++ % keyCount * 2 + site.getId()), ErrorCode.DISK_FULL));
+        }
+        scheduler.runFor(Duration.ofSeconds(30));
+        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(reserveBytes - 1));
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(Site.values()).allMatch(site -> hasError(scenario.putDocument(site, 0), ErrorCode.DISK_FULL));
+
+        healLink.run();
+
+        scenario.waitUntilQuiescent();
+        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
+    }
+
+    /** Scales a follower's window and a snapshot's chunks down to the simulated reserve, which the defaults exceed. */
+    private static RaftSettings createRaftSettings() {
+        var defaults = RaftSettings.createDefault(ScenarioCluster.PARTITION_COUNT);
+        return new RaftSettings(
+                defaults.groupIdLimit(),
+                defaults.electionTimeoutMillis(),
+                32 << 10,
+                defaults.entryCacheBytes(),
+                8 << 10,
+                defaults.maxConcurrentSnapshots(),
+                defaults.snapshotBytesPerSecond());
+    }
+}

@@ -1,0 +1,370 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static io.twinsite.model.Site.WEST;
+import static io.twinsite.simulation.ScenarioCluster.hasError;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.repair.RepairStatus;
+import io.twinsite.simulation.cluster.NodeDisks;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.storage.ScanOrder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Flips a bit in a document's key, which destroys its metadata, or in its body. */
+class RecordRepairTest {
+    private static final String KEY_TEXT = "pallet-damaged";
+    private static final String BODY = "the load for dock 7";
+    private static final String NEW_BODY = "the load for dock 8";
+    private static final Key KEY = Key.of(KEY_TEXT);
+    private static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
+
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS);
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+    private final Scheduler scheduler = cluster.getScheduler();
+    private final List<SimulatedNode> eastNodes = cluster.getNodes(EAST);
+
+    @BeforeEach
+    void storeDocument() {
+        putDocument(EAST, BODY);
+        scenario.waitUntilQuiescent();
+        compactLog();
+        restartEast();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void answersFirstReadFromOnlyIntactReplica(String target) {
+        scenario.cutLink();
+        var documents = getLeader().listDocuments();
+        var intactNode = listReplicas().getLast().node();
+        flipBits(eastNodes.stream().filter(node -> node != intactNode).toList(), target);
+        assertThat(getLeader().node()).isNotSameAs(intactNode);
+        var response = new AtomicReference<Response>();
+
+        getLeader().getShard().submitRequest(new Request.Get(KEY, true), response::set);
+        scenario.waitUntil(() -> response.get() != null);
+
+        assertThat(response.get()).isEqualTo(new Response.Found(documents.getFirst(), false, 0));
+        assertThat(getStatus(getLeader()).repairedRecordCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void scrubRepairsRecordThatNobodyReads(String target) {
+        var documents = getLeader().listDocuments();
+        var node = listReplicas().getLast().node();
+
+        flipBits(List.of(node), target);
+        node.getProcess().getEngineEnvironment().skipTime(Duration.ofDays(1));
+        scenario.waitUntil(() -> getStatus(findReplica(node)).repairedRecordCount() == 1);
+        restartEast();
+
+        assertThat(findReplica(node).listDocuments()).isEqualTo(documents);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void rebuildsEmptyDiskBesideDamagedRecord(String target) {
+        var documents = getLeader().listDocuments();
+        var emptyNode = listReplicas().getLast().node();
+        flipBits(List.of(getLeader().node()), target);
+
+        emptyNode.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
+        emptyNode.startProcess();
+        scenario.waitUntilQuiescent();
+
+        assertThat(findReplica(emptyNode).listDocuments()).isEqualTo(documents);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void rebuildsEmptyDiskBesideLostDocument(String target) {
+        scenario.cutLink();
+        var emptyNode = listReplicas().getLast().node();
+        flipBits(eastNodes, target);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+
+        emptyNode.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
+        emptyNode.startProcess();
+
+        scenario.waitUntil(() -> !findReplica(emptyNode).getRaftStatus().isRecovering()
+                && getStatus(findReplica(emptyNode)).lostDocumentCount() == 1);
+
+        assertThat(findReplica(emptyNode).hasIntactDocuments()).isFalse();
+        putDocument(EAST, NEW_BODY);
+        scenario.waitUntil(() -> findReplica(emptyNode).hasIntactDocuments());
+        assertThat(findReplica(emptyNode).listDocuments())
+                .hasSize(1)
+                .isEqualTo(getLeader().listDocuments());
+    }
+
+    @Test
+    void takesBodyFromReplicaThatWaitsForSnapshot() {
+        scenario.cutLink();
+        var leader = getLeader();
+        var damagedReplica = listReplicas().get(1);
+        flipBits(List.of(leader.node(), listReplicas().getLast().node()), BODY);
+        damagedReplica.getShard().getRaft().reportDamage(leader.group().partition(), "test");
+
+        leader.process().setPaused(true);
+        scheduler.runFor(Duration.ofMillis(200));
+        damagedReplica.node().killProcess();
+        damagedReplica.node().startProcess();
+        leader.process().setPaused(false);
+
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @Test
+    void keepsLostMetadataWhileSilentReplicaMayHoldIt() {
+        var silentNode = listReplicas().getLast().node();
+        silentNode.getProcess().setPaused(true);
+        flipBits(eastNodes.stream().filter(node -> node != silentNode).toList(), KEY_TEXT);
+        var write = new Request.Write(KEY, new Update.Put(0, new byte[1]), Condition.NONE);
+
+        assertThat(hasError(scenario.executeRequest(EAST, write), ErrorCode.DATA_LOST))
+                .isTrue();
+
+        silentNode.getProcess().setPaused(false);
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @Test
+    void takesBodyFromOtherSiteWhenLinkReturns() {
+        var healLink = scenario.cutLink();
+        flipBits(eastNodes, BODY);
+
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+        var lost = getStatus(getLeader()).lostDocuments().getFirst();
+        assertThat(lost.key()).isEqualTo(KEY);
+        assertThat(lost.silentNodes()).extracting(NodeId::site).containsExactly(WEST);
+
+        healLink.run();
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @Test
+    void refusesBodyOfOtherVersion() {
+        assertThat(scenario.executeRequest(WEST, new Request.Lock(KEY, 30_000)))
+                .isInstanceOf(Response.LockGranted.class);
+        putDocument(EAST, NEW_BODY);
+        restartEast();
+
+        flipBits(eastNodes, NEW_BODY);
+
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+        assertThat(getStatus(getLeader()).lostDocuments().getFirst().silentNodes())
+                .isEmpty();
+    }
+
+    @Test
+    void importReadsNoBodyUnlessDocumentIsKnownToBeLost() {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+        var request = new Request.Write(KEY, edit, Condition.EXISTS);
+        var healLink = scenario.cutLink();
+        flipBits(eastNodes, BODY);
+
+        assertThat(scenario.executeRequest(EAST, request)).isInstanceOf(Response.Written.class);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+        assertThat(hasError(scenario.executeRequest(EAST, request), ErrorCode.DATA_LOST))
+                .isTrue();
+
+        healLink.run();
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void writeReplacesLostDocument(String target) {
+        scenario.cutLink();
+        flipBits(eastNodes, target);
+        assertThat(hasError(scenario.executeRequest(EAST, new Request.Lock(KEY, 1000)), ErrorCode.DATA_LOST))
+                .isTrue();
+
+        putDocument(EAST, NEW_BODY);
+
+        assertThat(readBody(EAST)).isEqualTo(NEW_BODY);
+        assertThat(hasError(acceptLoss(), ErrorCode.INVALID)).isTrue();
+        scenario.waitUntil(() ->
+                listReplicas().stream().allMatch(replica -> getStatus(replica).damagedRecordCount() == 0));
+    }
+
+    @Test
+    void defersReplicatedWriteUntilLossOfMetadataIsAccepted() {
+        flipBits(eastNodes, KEY_TEXT);
+        putDocument(WEST, NEW_BODY);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+        assertThat(getLeader().getQueries().getStatus().deferredCount()).isOne();
+        assertThat(getStatus(getLeader()).lostDocuments().getFirst().key()).isEqualTo(KEY);
+
+        assertThat(acceptLoss()).isInstanceOf(Response.Written.class);
+        scenario.waitUntilQuiescent();
+
+        assertThat(((Response.Found) getDocument(WEST)).document().metadata().deleted())
+                .isTrue();
+        assertThat(getLeader().listConflicts())
+                .extracting(conflict -> new String(conflict.loserContent().body(), ISO_8859_1))
+                .containsExactly(NEW_BODY);
+    }
+
+    @Test
+    void appliesReplicatedWriteAfterRepairOfMetadata() {
+        flipBits(List.of(getLeader().node()), KEY_TEXT);
+
+        putDocument(WEST, NEW_BODY);
+        scenario.waitUntilQuiescent();
+
+        assertThat(readBody(EAST)).isEqualTo(NEW_BODY);
+        assertThat(getLeader().listConflicts()).isEmpty();
+    }
+
+    @Test
+    void refusesMetadataOfOlderIndexOrOtherHistory() {
+        long position = ScanOrder.getPosition(KEY);
+        var olderCopy = getLeader().partition().getRecords().readMetadataCopy(position);
+        putDocument(EAST, NEW_BODY);
+        restartEast();
+        var records = getLeader().partition().getRecords();
+        var currentCopy = records.readMetadataCopy(position);
+        flipBits(eastNodes, KEY_TEXT);
+        var repair = records.startRepair(position);
+        repair.refreshDamage();
+
+        repair.offerMetadata(olderCopy, true);
+        repair.offerMetadata(currentCopy, false);
+        repair.refreshDamage();
+        assertThat(repair.getVersion()).isNull();
+
+        repair.offerMetadata(currentCopy, true);
+        repair.refreshDamage();
+        assertThat(repair.getVersion())
+                .isEqualTo(currentCopy.metadataByKey().get(KEY).version());
+    }
+
+    /** Fills the WAL from another partition, so that no replica can get the document from the log. */
+    private void compactLog() {
+        var filler = IntStream.range(0, 100)
+                .mapToObj(index -> Key.of("filler-" + index))
+                .filter(key -> !cluster.getGroup(EAST, key).equals(cluster.getGroup(EAST, KEY)))
+                .findFirst()
+                .orElseThrow();
+        scenario.waitUntil(() -> {
+            byte[] body = new byte[16 << 10];
+            scheduler.getRandom().nextBytes(body);
+            scenario.executeRequest(EAST, new Request.Write(filler, new Update.Put(0, body), Condition.NONE));
+            return listReplicas().stream()
+                    .map(Replica::getRaftStatus)
+                    .allMatch(status -> status.firstIndex() > status.lastIndex());
+        });
+        scenario.waitUntilQuiescent();
+    }
+
+    /** Moves the documents out of memory, and lets the scrub's first pass end. */
+    private void restartEast() {
+        scheduler.runFor(SETTLING_DURATION);
+        eastNodes.forEach(SimulatedNode::cutPower);
+        eastNodes.forEach(SimulatedNode::startProcess);
+        scheduler.runFor(SETTLING_DURATION);
+    }
+
+    private static void flipBits(List<SimulatedNode> nodes, String target) {
+        nodes.forEach(node -> flipBit(node, target));
+    }
+
+    private static void flipBit(SimulatedNode node, String target) {
+        var disk = node.getDisks().engine().segmentDisk();
+        int flipCount = 0;
+        try {
+            for (String name : disk.listFiles()) {
+                var file = disk.openFile(name);
+                String text = new String(file.readBytes(0, (int) file.getSizeBytes()), ISO_8859_1);
+                for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + 1)) {
+                    disk.flipBit(name, (long) index * Byte.SIZE);
+                    flipCount++;
+                }
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        assertThat(flipCount).isPositive();
+    }
+
+    private Response acceptLoss() {
+        var response = new AtomicReference<Response>();
+        var leader = getLeader();
+        leader.process()
+                .deliverInput(
+                        leader.group().partition(), _ -> leader.partition().acceptLoss(KEY, response::set));
+        scenario.waitUntil(() -> response.get() != null);
+        return response.get();
+    }
+
+    private void putDocument(Site site, String body) {
+        var write = new Request.Write(KEY, new Update.Put(0, body.getBytes(ISO_8859_1)), Condition.NONE);
+        assertThat(scenario.executeRequest(site, write)).isInstanceOf(Response.Written.class);
+    }
+
+    private Response getDocument(Site site) {
+        return scenario.executeRequest(site, new Request.Get(KEY, true));
+    }
+
+    private String readBody(Site site) {
+        return new String(
+                ((Response.Found) getDocument(site)).document().content().body(), ISO_8859_1);
+    }
+
+    private Replica getLeader() {
+        var group = cluster.getGroup(EAST, KEY);
+        scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
+        return cluster.findLeader(group).orElseThrow();
+    }
+
+    /** Returns the leader first. */
+    private List<Replica> listReplicas() {
+        return cluster.listReplicas(getLeader().group()).stream()
+                .sorted(Comparator.comparing(replica -> !replica.partition().isLeader()))
+                .toList();
+    }
+
+    private Replica findReplica(SimulatedNode node) {
+        return cluster.listReplicas(cluster.getGroup(EAST, KEY)).stream()
+                .filter(replica -> replica.node() == node)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static RepairStatus getStatus(Replica replica) {
+        return replica.getShard().getRecordRepairer().getStatus();
+    }
+}
