@@ -22,7 +22,6 @@ from latency_floor import serve_probes
 from load_client import preload_documents, run_load, wait_until_serving
 from node_sampler import get_jvm_options, record_samples
 
-NODE_NAMES = [f"{site}-{number}" for site in ("east", "west") for number in (1, 2, 3)]
 PORT_COUNT = 2 * FLOOR_PORT_OFFSET
 BASE_PORTS = range(20_000, 32_000, PORT_COUNT)
 # The WAL is recycled, and so in its steady state, by the end of the preload.
@@ -83,7 +82,7 @@ def run_local(options: Namespace) -> bool:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         os.environ["TWINSITE_SKIP_BUILD"] = "1"
         preload_documents(options, directory)
-        for name in NODE_NAMES:
+        for name in (node.name for node in read_cluster(directory).nodes):
             pid = json.loads((directory / "run" / f"{name}.json").read_text())["pid"]
             workers.observe_node(directory, directory / name, pid, output_directory)
             if options.cold:
@@ -94,9 +93,12 @@ def run_local(options: Namespace) -> bool:
 
 
 def prepare_cluster(options: Namespace) -> bool:
+    if len(options.hosts) % 2:
+        raise SystemExit(f"both sites need the same number of hosts: host_count={len(options.hosts)}")
+    names = [f"{site}-{index + 1}" for site in ("east", "west") for index in range(len(options.hosts) // 2)]
     nodes = [
         {"name": name, "host": host, "kv_port": options.base_port}
-        for name, host in zip(NODE_NAMES, options.hosts, strict=True)
+        for name, host in zip(names, options.hosts, strict=True)
     ]
     inventory = {
         "partition_count": options.partitions,
@@ -122,7 +124,7 @@ def install_configuration(options: Namespace, node_directory: Path) -> Path:
 
 
 def run_node(options: Namespace) -> bool:
-    name = NODE_NAMES[options.index]
+    name = read_cluster(options.cluster).nodes[options.index].name
     node_directory = options.directory / name
     options.output.mkdir(parents=True, exist_ok=True)
     command = [options.launcher, "server", "--config", install_configuration(options, node_directory)]

@@ -8,7 +8,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from cluster_roles import NODE_NAMES, prepare_cluster, run_local, run_node
+from cluster_roles import prepare_cluster, run_local, run_node
 from cost_report import report_runs
 from load_client import ZIPF_EXPONENTS, preload_documents, run_load, wait_until_serving
 from node_sampler import SAMPLE_INTERVAL_SECONDS
@@ -107,16 +107,16 @@ def create_parser() -> ArgumentParser:
     add_repeated_option(local, "--up-option", "`twinsite up`")
     local.set_defaults(client_count=1, client_index=0, start_at=None)
 
-    prepare = add_command("prepare", prepare_cluster, "generate the configuration and secrets for six machines")
+    prepare = add_command("prepare", prepare_cluster, "generate the configuration and secrets for the machines")
     prepare.add_argument("cluster", type=parse_path, help="directory to create; every machine needs it at this path")
-    prepare.add_argument("hosts", nargs=len(NODE_NAMES), metavar="host", help=f"of {', '.join(NODE_NAMES)}")
+    prepare.add_argument("hosts", nargs="+", metavar="host", help="of each node of east, then of as many of west")
     prepare.add_argument("--base-port", type=int, default=12_000, help="a node uses this port, +1, +2 and +30")
     prepare.add_argument("--partitions", type=int, default=64, help="partition count")
     prepare.add_argument("--shards", type=int, default=4, help="per node")
 
     node = add_command("node", run_node, "run and sample one node until SIGTERM")
     node.add_argument("cluster", type=parse_path, help="the directory from `prepare`")
-    node.add_argument("index", type=int, choices=range(len(NODE_NAMES)), help="of this machine among the hosts")
+    node.add_argument("index", type=int, help="of this machine among the hosts")
     node.add_argument("directory", type=parse_path, help="holds the data; a later start reuses it")
     node.add_argument("output", type=parse_path, help="receives the samples and the collector's log")
     node.add_argument("--cold", action="store_true", help="occupy this machine's memory to limit its page cache")
