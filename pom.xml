@@ -22,7 +22,8 @@
     <module>verification/simulation</module>
     <module>verification/fuzz</module>
     <module>distribution</module>
-    <module>benchmarks</module>
+    <module>benchmarks/bench</module>
+    <module>benchmarks/comparisons</module>
     <module>verification/audit</module>
   </modules>
 

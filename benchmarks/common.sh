@@ -12,7 +12,7 @@ export TWINSITE_DIRECTORY
 
 build_benchmarks() {
   update_build "$PWD"
-  run_maven "$PWD" --quiet -Dquick -Dmaven.test.skip --projects benchmarks --also-make package
+  run_maven "$PWD" --quiet -Dquick -Dmaven.test.skip --projects benchmarks/comparisons --also-make package
 }
 
 # Runs the main class $1 of the benchmarks module with the remaining arguments.
@@ -20,7 +20,7 @@ run_benchmark_class() {
   taskset --cpu-list "$CLIENT_CPUS" "$(find_java_home java)/bin/java" -Xms4g -Xmx4g -XX:+UseZGC \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -Dorg.slf4j.simpleLogger.defaultLogLevel=error \
-    -cp 'benchmarks/target/classes:benchmarks/target/dependency/*' "io.twinsite.benchmarks.$1" "${@:2}"
+    -cp 'benchmarks/comparisons/target/classes:benchmarks/comparisons/target/dependency/*' "io.twinsite.benchmarks.$1" "${@:2}"
 }
 
 run_bench() {

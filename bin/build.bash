@@ -15,7 +15,7 @@ run_maven() {
 # Succeeds if the checkout $1 has no complete build, or a source changed after it.
 is_build_stale() {
   local stamp=$1/distribution/target/build.stamp
-  [[ ! -f $stamp || -n $(find "$1/pom.xml" "$1"/{,core/}*/pom.xml "$1"/{,core/}*/src/main -newer "$stamp" -print -quit) ]]
+  [[ ! -f $stamp || -n $(find "$1/pom.xml" "$1"/{,core/,benchmarks/}*/{pom.xml,src/main} -newer "$stamp" -print -quit) ]]
 }
 
 # Builds the checkout $1 if it is stale. Concurrent callers wait for one build.

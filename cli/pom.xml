@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>twinsite-tools</artifactId>
-  <description>Command line, local cluster, link emulator, load generator and history checker.</description>
+  <description>Command line, local cluster, link emulator and importer.</description>
   <dependencies>
     <dependency>
       <groupId>io.twinsite</groupId>
@@ -19,26 +19,12 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-rng-sampling</artifactId>
-      <version>1.7</version>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

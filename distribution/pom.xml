@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.twinsite</groupId>
-      <artifactId>twinsite-tools</artifactId>
+      <artifactId>twinsite-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -43,6 +43,7 @@ class ArchitectureTest {
             protocol   | model files
             server     | model files raft storage partition replicator shard protocol
             tools      | model files protocol
+            bench      | model files protocol tools
             """)
     void moduleUsesOnlyItsDeclaredDependencies(String module, String dependencies) {
         createDependencyRule(module, dependencies).check(CLASSES);

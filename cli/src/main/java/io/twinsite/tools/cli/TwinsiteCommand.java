@@ -1,6 +1,8 @@
 package io.twinsite.tools.cli;
 
 import io.twinsite.tools.terminal.CommandLines;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Mixin;
@@ -14,12 +16,10 @@ import picocli.CommandLine.ScopeType;
         versionProvider = TwinsiteCommand.VersionProvider.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
-            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
             VerifyCommand.class,
-            BenchCommand.class,
             ImporterCommand.class,
             DocumentCommand.class,
             LoadCommand.class,
@@ -53,7 +53,8 @@ public final class TwinsiteCommand {
     boolean versionRequested;
 
     public static void main(String[] arguments) {
-        System.exit(CommandLines.create(new TwinsiteCommand())
+        CommandLine commandLine = CommandLines.create(new TwinsiteCommand(), ServiceLoader.load(Subcommand.class));
+        System.exit(commandLine
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setParameterExceptionHandler((error, _) -> ErrorReporter.reportUsageError(error))
                 .setExecutionExceptionHandler((error, _, _) -> ErrorReporter.reportFailure(error))

@@ -7,6 +7,7 @@ import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Sites;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -26,7 +27,14 @@ public final class CommandLines {
 
     /** An argument that starts with {@code @} is data, such as a key, and never the name of an argument file. */
     public static CommandLine create(Object command) {
-        return new CommandLine(command)
+        return create(command, List.of());
+    }
+
+    /** The settings reach only the subcommands that exist when they are made, so {@code subcommands} come first. */
+    public static CommandLine create(Object command, Iterable<?> subcommands) {
+        var commandLine = new CommandLine(command);
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, text -> convertValue(text, Durations::parse))

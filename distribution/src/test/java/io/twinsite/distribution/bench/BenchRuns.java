@@ -1,7 +1,7 @@
 package io.twinsite.distribution.bench;
 
+import io.twinsite.bench.report.BenchReport;
 import io.twinsite.distribution.fixture.TestCluster;
-import io.twinsite.tools.bench.report.BenchReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;

@@ -3,8 +3,8 @@ package io.twinsite.distribution.bench;
 import static io.twinsite.distribution.bench.BenchRuns.runBench;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.bench.report.BenchReport;
 import io.twinsite.distribution.fixture.TestCluster;
-import io.twinsite.tools.bench.report.BenchReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

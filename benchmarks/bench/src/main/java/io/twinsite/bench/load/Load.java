@@ -1,0 +1,103 @@
+package io.twinsite.bench.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.twinsite.bench.check.Violations;
+import io.twinsite.bench.report.LoadReport;
+import io.twinsite.bench.report.ServerUsage;
+import io.twinsite.tools.Polling;
+import io.twinsite.tools.api.ApiClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** A load in progress. It runs until {@link #finish} or {@link #finishAfter} is called. */
+public final class Load {
+    /** Gives every worker time to prepare before the first scheduled write. */
+    private static final long START_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long MAX_IN_FLIGHT_BYTES_PER_SITE = 256 << 20;
+    private static final int MAX_IN_FLIGHT_WRITES_PER_SITE = 262_144;
+
+    private final LoadShape shape;
+    private final WorkerPool workers;
+    private final @Nullable ServerMonitor monitor;
+    private final long startNanos = System.nanoTime() + START_DELAY_NANOS;
+    private final LongAdder acknowledgedCount = new LongAdder();
+    private final List<CompletableFuture<LoadReport>> workerReports = new ArrayList<>();
+    private volatile long endNanos = Long.MAX_VALUE;
+
+    private Load(LoadShape shape, WorkerPool workers, @Nullable ServerMonitor monitor) {
+        this.shape = shape;
+        this.workers = workers;
+        this.monitor = monitor;
+    }
+
+    /** Starts a load that adds P4 violations to {@code violations}. With {@code statusClient}, it observes the servers. */
+    public static Load start(
+            LoadShape shape, WorkerPool workers, Violations violations, @Nullable ApiClient statusClient) {
+        ServerMonitor monitor = statusClient == null
+                ? null
+                : new ServerMonitor(statusClient, shape.warmup.plusNanos(START_DELAY_NANOS));
+        var load = new Load(shape, workers, monitor);
+        load.workerReports.addAll(workers.callWorkers(worker -> new WorkerLoad(load, worker, violations).start()));
+        return load;
+    }
+
+    /** Returns the number of writes that have been acknowledged so far, the warm-up included. */
+    public long getAcknowledgedCount() {
+        return acknowledgedCount.sum();
+    }
+
+    /** Blocks until {@code duration} has passed since the end of the warm-up. */
+    public void waitUntilMeasured(Duration duration) {
+        Polling.sleep(duration.plusNanos(getMeasurementStartNanos() - System.nanoTime()));
+    }
+
+    /** Stops sending, waits for the outstanding responses, and releases the locks. */
+    public LoadReport finish() {
+        return finishAfter(Duration.ZERO);
+    }
+
+    /** Like {@link #finish}, but not before {@code duration} has passed since the end of the warm-up. */
+    public LoadReport finishAfter(Duration duration) {
+        endNanos = Math.max(System.nanoTime(), getMeasurementStartNanos() + duration.toNanos());
+        waitUntilMeasured(duration);
+        ServerUsage usage = monitor == null ? ServerUsage.NONE : monitor.finish();
+        return workerReports.stream()
+                .map(CompletableFuture::join)
+                .reduce(LoadReport::mergeWith)
+                .orElseThrow()
+                .withServerUsage(usage);
+    }
+
+    LoadShape getShape() {
+        return shape;
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    private long getMeasurementStartNanos() {
+        return startNanos + shape.warmup.toNanos();
+    }
+
+    long getEndNanos() {
+        return endNanos;
+    }
+
+    int getMaxInFlightPerSite() {
+        long bodyBytes = workers.getWorkload().bodySize().meanBytes();
+        return shape.isClosedLoop()
+                ? shape.concurrencyPerSite
+                : Math.clamp(MAX_IN_FLIGHT_BYTES_PER_SITE / bodyBytes, 1, MAX_IN_FLIGHT_WRITES_PER_SITE);
+    }
+
+    LoadMetrics createMetrics() {
+        return new LoadMetrics(getMeasurementStartNanos(), shape.distantSite, acknowledgedCount);
+    }
+}

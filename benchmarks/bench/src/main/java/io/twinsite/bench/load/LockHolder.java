@@ -1,0 +1,164 @@
+package io.twinsite.bench.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.twinsite.bench.history.Operation;
+import io.twinsite.bench.history.Outcome;
+import io.twinsite.model.Site;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A warehouse application that keeps one document locked, and measures P4 for the writes that its locks defer. It ends
+ * each lock with a write, with an unlock, or by letting it expire.
+ */
+final class LockHolder {
+    private static final double WRITE_PROBABILITY = 0.5;
+    private static final double EXPIRY_PROBABILITY = 0.25;
+    private static final double MAX_HOLD_FRACTION = 0.98;
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+    private static final long MAX_START_DELAY_NANOS = SECONDS.toNanos(5);
+
+    private static final long PROBE_TIMEOUT_NANOS = 4 * Locking.MAX_DELAY.toNanos();
+
+    private final Warehouse warehouse;
+    private final Worker worker;
+    private final int keyIndex;
+    private final Site site;
+    private final long durationNanos;
+
+    private final LockTimeline timeline = new LockTimeline();
+    private @Nullable Operation arrivedWrite;
+    private long arrivalNanos;
+    private boolean isLockRequested;
+    private @Nullable Operation heldLock;
+
+    LockHolder(Warehouse warehouse, Worker worker, int keyIndex) {
+        this.warehouse = warehouse;
+        this.worker = worker;
+        this.keyIndex = keyIndex;
+        this.site = worker.getKeys().getHomeSite(keyIndex);
+        this.durationNanos = warehouse.getLocking().duration().toNanos();
+    }
+
+    void start() {
+        warehouse.beginTask();
+        worker.scheduleTask(
+                warehouse.getRandom().nextLong(Math.min(durationNanos, MAX_START_DELAY_NANOS)), this::requestLock);
+    }
+
+    void stop() {
+        if (heldLock != null) {
+            releaseLock(heldLock, false);
+        }
+    }
+
+    /** Takes the response to another client's write to this key, at either site. */
+    void observeWrite(Operation write) {
+        if (write.site() == site && write.outcome() != Outcome.REFUSED) {
+            // The write shares its connection with the lock requests, so they arrive in the order in which they were
+            // sent.
+            warehouse.recordDelay(write, write.endNanos() - timeline.findDueTime(write.startNanos()));
+        } else if (write.isSuccessful()) {
+            warehouse.watchArrival(write, () -> {
+                arrivedWrite = write;
+                arrivalNanos = System.nanoTime();
+                probeWriteIfDue();
+            });
+        }
+    }
+
+    private void requestLock() {
+        if (warehouse.isStopped()) {
+            warehouse.endTask();
+        } else {
+            isLockRequested = true;
+            worker.lockDocument(site, keyIndex, warehouse.getLocking().duration(), this::handleLockResponse);
+        }
+    }
+
+    private void handleLockResponse(Operation lock) {
+        if (lock.isSuccessful()) {
+            timeline.confirmRelease(lock.endNanos());
+        }
+        if (lock.isSuccessful() || lock.outcome() == Outcome.INDETERMINATE) {
+            timeline.addLock(lock.startNanos(), lock.endNanos() + durationNanos);
+        }
+        isLockRequested = false;
+        probeWriteIfDue();
+        switch (lock.outcome()) {
+            case SUCCEEDED -> holdLock(lock);
+            case NOT_FOUND ->
+                worker.upsertDocument(site, keyIndex, write -> {
+                    warehouse.countWrite(write);
+                    requestLock();
+                });
+            default -> worker.scheduleTask(RETRY_DELAY_NANOS, this::requestLock);
+        }
+    }
+
+    private void holdLock(Operation lock) {
+        heldLock = lock;
+        SplittableRandom random = warehouse.getRandom();
+        double choice = random.nextDouble();
+        if (warehouse.isStopped()) {
+            releaseLock(lock, false);
+        } else if (choice < EXPIRY_PROBABILITY) {
+            worker.scheduleTask(durationNanos, () -> handleExpiry(lock));
+        } else {
+            double holdFraction = random.nextDouble(warehouse.getLocking().minHoldFraction(), MAX_HOLD_FRACTION);
+            boolean writesDocument = choice < EXPIRY_PROBABILITY + WRITE_PROBABILITY;
+            worker.scheduleTask((long) (holdFraction * durationNanos), () -> releaseLock(lock, writesDocument));
+        }
+    }
+
+    private void handleExpiry(Operation lock) {
+        if (lock.equals(heldLock)) {
+            heldLock = null;
+            finishLock(true, System.nanoTime());
+        }
+    }
+
+    private void releaseLock(Operation lock, boolean writesDocument) {
+        if (!lock.equals(heldLock)) {
+            return;
+        }
+        heldLock = null;
+        long sentNanos = System.nanoTime();
+        if (writesDocument) {
+            worker.replaceDocument(lock, write -> {
+                warehouse.countWrite(write);
+                finishLock(write.isSuccessful(), sentNanos);
+            });
+        } else {
+            worker.unlockDocument(lock, isReleased -> finishLock(isReleased, sentNanos));
+        }
+    }
+
+    private void finishLock(boolean isReleased, long releaseNanos) {
+        if (isReleased) {
+            timeline.confirmRelease(releaseNanos);
+        }
+        probeWriteIfDue();
+        requestLock();
+    }
+
+    /** Writes land in order, so probing the newest one that has arrived covers the older ones. */
+    private void probeWriteIfDue() {
+        Operation write = arrivedWrite;
+        long dueNanos = timeline.findDueTime(arrivalNanos);
+        // The timeline is incomplete while a lock request is unanswered.
+        if (write == null || isLockRequested || dueNanos > System.nanoTime()) {
+            return;
+        }
+        arrivedWrite = null;
+        warehouse.beginTask();
+        Consumer<ReplicationProbe.Result> listener = result -> {
+            warehouse.recordDelay(write, result.elapsedNanos());
+            warehouse.endTask();
+        };
+        new ReplicationProbe(worker, write, dueNanos, elapsed -> elapsed > PROBE_TIMEOUT_NANOS, listener).start(0);
+    }
+}

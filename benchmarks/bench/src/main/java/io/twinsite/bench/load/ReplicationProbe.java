@@ -1,0 +1,49 @@
+package io.twinsite.bench.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.twinsite.bench.history.Operation;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/**
+ * Reads a document at the other site until its vector covers an acknowledged write. The result is the time at which
+ * that read returned, so it is never lower than the true delay.
+ *
+ * @param sinceNanos the time from which the delay is counted
+ * @param isTimedOut tests the elapsed nanoseconds; a probe that times out reports them as its result
+ */
+record ReplicationProbe(
+        Worker worker, Operation write, long sinceNanos, LongPredicate isTimedOut, Consumer<Result> listener) {
+    private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+    /** Beyond the service level's p99, fewer reads matter more than resolution. */
+    private static final long FINE_RANGE_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final int FINE_DIVISOR = 32;
+    private static final int COARSE_DIVISOR = 8;
+
+    record Result(boolean isResolved, long elapsedNanos, int readCount) {}
+
+    void start(long firstDelayNanos) {
+        scheduleRead(firstDelayNanos, 1);
+    }
+
+    private void scheduleRead(long delayNanos, int readCount) {
+        worker.scheduleTask(
+                delayNanos,
+                () -> worker.readDocument(
+                        write.site().getPeer(), write.keyIndex(), read -> handleRead(read, readCount)));
+    }
+
+    private void handleRead(Operation read, int readCount) {
+        long elapsedNanos = read.endNanos() - sinceNanos;
+        boolean isResolved = read.vector().coversVersion(write.getVersion());
+        if (isResolved || isTimedOut.test(elapsedNanos)) {
+            listener.accept(new Result(isResolved, elapsedNanos, readCount));
+        } else {
+            int divisor = elapsedNanos < FINE_RANGE_NANOS ? FINE_DIVISOR : COARSE_DIVISOR;
+            scheduleRead(Math.max(MIN_INTERVAL_NANOS, elapsedNanos / divisor), readCount + 1);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.twinsite.bench.load;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.twinsite.bench.check.ViolationKind;
+import io.twinsite.bench.check.Violations;
+import io.twinsite.bench.history.Operation;
+import io.twinsite.bench.workload.KeySpace;
+import io.twinsite.model.Site;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One worker's lock holders, and the writes that other clients send to their documents. */
+final class Warehouse {
+    private static final double DELETE_FRACTION = 0.01;
+
+    private final Worker worker;
+    private final Locking locking;
+    private final LoadMetrics metrics;
+    private final Violations violations;
+    private final SplittableRandom random;
+    private final int[] keyIndexes;
+    private final List<LockHolder> holders = new ArrayList<>();
+    private final Map<Site, ArrivalDetector> arrivalDetectors = new EnumMap<>(Site.class);
+    private int activeTaskCount;
+    private boolean isStopped;
+
+    Warehouse(Worker worker, Locking locking, LoadMetrics metrics, Violations violations) {
+        this.worker = worker;
+        this.locking = locking;
+        this.metrics = metrics;
+        this.violations = violations;
+        this.random = worker.splitRandom();
+        KeySpace keys = worker.getKeys();
+        this.keyIndexes = worker.getShare()
+                .selectItems(keys.lockedCount())
+                .map(keys::getLockedIndex)
+                .toArray();
+    }
+
+    void start() {
+        for (Site site : Site.values()) {
+            arrivalDetectors.put(site, new ArrivalDetector(this, worker, site));
+        }
+        for (int keyIndex : keyIndexes) {
+            holders.add(new LockHolder(this, worker, keyIndex));
+        }
+        holders.forEach(LockHolder::start);
+    }
+
+    /** Releases every lock. */
+    void stop() {
+        if (!isStopped) {
+            isStopped = true;
+            holders.forEach(LockHolder::stop);
+        }
+    }
+
+    /** With the configured probability, sends the scheduled write to a locked key and returns true. */
+    boolean trySendWrite(Site site) {
+        if (holders.isEmpty() || random.nextDouble() >= locking.writeFraction()) {
+            return false;
+        }
+        int holderIndex = random.nextInt(holders.size());
+        beginTask();
+        Consumer<Operation> callback = write -> {
+            countWrite(write);
+            holders.get(holderIndex).observeWrite(write);
+            endTask();
+        };
+        if (random.nextDouble() < DELETE_FRACTION) {
+            worker.deleteDocument(site, keyIndexes[holderIndex], callback);
+        } else {
+            worker.upsertDocument(site, keyIndexes[holderIndex], callback);
+        }
+        return true;
+    }
+
+    /** Counts a write in the window of its response, which a lock may put several windows after its request. */
+    void countWrite(Operation write) {
+        metrics.countOutcome(write.endNanos(), write);
+    }
+
+    void recordDelay(Operation write, long delayNanos) {
+        metrics.recordLockDelay(delayNanos);
+        if (delayNanos > Locking.MAX_DELAY.toNanos()) {
+            violations.addViolation(
+                    ViolationKind.LATE_DEFERRED_WRITE,
+                    () -> "key=%s, delay_ms=%d, limit_ms=%d, write=%s"
+                            .formatted(
+                                    worker.getKeys().formatKey(write.keyIndex()),
+                                    NANOSECONDS.toMillis(delayNanos),
+                                    Locking.MAX_DELAY.toMillis(),
+                                    write));
+        }
+    }
+
+    void watchArrival(Operation write, Runnable onArrival) {
+        requireNonNull(arrivalDetectors.get(write.site())).watchWrite(write, onArrival);
+    }
+
+    Locking getLocking() {
+        return locking;
+    }
+
+    SplittableRandom getRandom() {
+        return random;
+    }
+
+    void beginTask() {
+        activeTaskCount++;
+    }
+
+    void endTask() {
+        activeTaskCount--;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    boolean isIdle() {
+        return activeTaskCount == 0;
+    }
+}

@@ -1,0 +1,138 @@
+package io.twinsite.bench.scenario;
+
+import io.twinsite.bench.ClusterObserver;
+import io.twinsite.files.Directories;
+import io.twinsite.model.Site;
+import io.twinsite.protocol.config.Durations;
+import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.config.Tuning;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.tools.ToolException;
+import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.link.LinkConditions;
+import io.twinsite.tools.link.LinkControl;
+import io.twinsite.tools.local.LocalCluster;
+import io.twinsite.tools.local.ManagedProcess;
+import io.twinsite.tools.terminal.Terminal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Injects faults into a local cluster and narrates them. Closing it undoes those that are still in effect. */
+final class FaultInjector implements AutoCloseable {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Supplier<LocalCluster> clusterSupplier;
+    private final ClusterObserver observer;
+    private final Set<NodeName> killedNodes = new HashSet<>();
+    private final Set<NodeName> nodesWithClockOffset = new HashSet<>();
+    private final List<ManagedProcess> pausedProcesses = new ArrayList<>();
+    private @Nullable LinkConditions originalLink;
+
+    FaultInjector(Supplier<LocalCluster> clusterSupplier, ClusterObserver observer) {
+        this.clusterSupplier = clusterSupplier;
+        this.observer = observer;
+    }
+
+    Tuning getTuning() {
+        return clusterSupplier.get().getSizing().tuning();
+    }
+
+    List<NodeName> listNodes(Site site) {
+        return clusterSupplier.get().getNodeNames().stream()
+                .filter(name -> name.site().equals(site.getName()))
+                .toList();
+    }
+
+    void killNode(NodeName name) {
+        Terminal.printDiagnostic("Killing " + name + ".");
+        clusterSupplier.get().getNodeProcess(name).kill();
+        killedNodes.add(name);
+    }
+
+    void destroyDisk(NodeName name) {
+        killNode(name);
+        Terminal.printDiagnostic("Deleting the data of " + name + ".");
+        Directories.deleteRecursively(clusterSupplier.get().getDataDirectory(name));
+    }
+
+    void pauseNode(NodeName name) {
+        Terminal.printDiagnostic("Pausing " + name + ".");
+        ManagedProcess process = clusterSupplier.get().getNodeProcess(name);
+        process.pause();
+        pausedProcesses.add(process);
+    }
+
+    void rewindStreams(Site site) {
+        Terminal.printDiagnostic("Rewinding the streams from " + site.getName() + ".");
+        try (var client = ApiClient.forSite(clusterSupplier.get().getClusterFile(), site.getName())) {
+            client.fetchBytes(ApiRequest.post(ApiPaths.REPLICATION_REWIND));
+        }
+    }
+
+    /** Restarts the killed nodes, and waits until all of their replicas have caught up. */
+    void restartNodes() {
+        if (!killedNodes.isEmpty()) {
+            Terminal.printDiagnostic("Restarting " + killedNodes + ".");
+            List<NodeName> names = List.copyOf(killedNodes);
+            killedNodes.clear();
+            clusterSupplier.get().startNodes(names);
+            waitUntilRecovered();
+        }
+    }
+
+    void waitUntilRecovered() {
+        if (!observer.waitUntilRecovered(RECOVERY_TIMEOUT)) {
+            throw new ToolException("replicas have not recovered: timeout=%s; see `twinsite status`"
+                    .formatted(Durations.format(RECOVERY_TIMEOUT)));
+        }
+    }
+
+    void changeLink(Function<LinkControl, LinkConditions> change) {
+        LinkControl link = clusterSupplier.get().getLink();
+        if (originalLink == null) {
+            originalLink = link.getConditions();
+        }
+        Terminal.printDiagnostic("The link is " + change.apply(link) + ".");
+    }
+
+    void restoreLink() {
+        LinkConditions conditions = originalLink;
+        if (conditions != null) {
+            changeLink(link -> link.setConditions(conditions));
+            originalLink = null;
+        }
+    }
+
+    void setClockOffset(List<NodeName> names, Duration offset) {
+        Terminal.printDiagnostic("Setting the clock offset of %s to %s.".formatted(names, Durations.format(offset)));
+        nodesWithClockOffset.addAll(names);
+        names.forEach(name -> clusterSupplier.get().setClockOffset(name, offset));
+    }
+
+    void resetClocks() {
+        if (!nodesWithClockOffset.isEmpty()) {
+            setClockOffset(List.copyOf(nodesWithClockOffset), Duration.ZERO);
+            nodesWithClockOffset.clear();
+        }
+    }
+
+    void undoFaults() {
+        restoreLink();
+        pausedProcesses.forEach(ManagedProcess::resume);
+        pausedProcesses.clear();
+        restartNodes();
+        resetClocks();
+    }
+
+    @Override
+    public void close() {
+        undoFaults();
+    }
+}

@@ -1,0 +1,218 @@
+package io.twinsite.bench.scenario;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.twinsite.bench.BenchSession;
+import io.twinsite.bench.check.CheckReport;
+import io.twinsite.bench.load.Load;
+import io.twinsite.bench.load.LoadShape;
+import io.twinsite.bench.load.WorkerPool;
+import io.twinsite.bench.report.BenchReport;
+import io.twinsite.bench.report.LoadReport;
+import io.twinsite.bench.report.ServiceLevel;
+import io.twinsite.bench.workload.KeySpace;
+import io.twinsite.bench.workload.Workload;
+import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.config.Sites;
+import io.twinsite.tools.importer.Importer;
+import io.twinsite.tools.importer.ImporterSettings;
+import io.twinsite.tools.local.LocalCluster;
+import io.twinsite.tools.terminal.Terminal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** Runs one scenario from the preload to the report, and gives it what it needs on the way. */
+public final class ScenarioRun {
+    public static final String STANDARD = "standard";
+    public static final String FAULTS = "faults";
+
+    /** The rate of a scenario's load without {@code --rate}. */
+    private static final long DEFAULT_RATE = 5_000;
+
+    private static final double MAX_SENDS_PER_WRITE = 1.05;
+
+    private static final Map<String, Scenario> SCENARIOS = Map.ofEntries(
+            Map.entry(STANDARD, new StandardScenario()),
+            Map.entry(FAULTS, new FaultsScenario()),
+            Map.entry("locks", new LocksScenario()),
+            Map.entry("lock-queue", new LockQueueScenario()),
+            Map.entry("import-echo", new ImportEchoScenario()),
+            Map.entry("ties", new TiesScenario()),
+            Map.entry("clock-steps", new ClockStepsScenario()),
+            Map.entry("tombstones", new TombstonesScenario()),
+            Map.entry("replay", new ReplayScenario()),
+            Map.entry("catch-up", new CatchUpScenario()),
+            Map.entry("outage", new OutageScenario()),
+            Map.entry("disk-budget", new DiskBudgetScenario()),
+            Map.entry("overload", new OverloadScenario()));
+
+    private final BenchOptions options;
+    private final ClusterFile clusterFile;
+    private final BenchSession session;
+    private final FaultInjector faults;
+    private final List<Importer> importers = new ArrayList<>();
+    private final Map<String, Long> figures = new LinkedHashMap<>();
+    private final List<String> failures = new ArrayList<>();
+    private long ratePerSite;
+
+    private ScenarioRun(BenchOptions options, ClusterFile clusterFile, BenchSession session, FaultInjector faults) {
+        this.options = options;
+        this.clusterFile = clusterFile;
+        this.session = session;
+        this.faults = faults;
+    }
+
+    /** {@code localCluster} is called only by the scenarios that inject faults. */
+    public static BenchReport runScenario(
+            String name, BenchOptions options, ClusterFile clusterFile, Supplier<LocalCluster> localCluster) {
+        Scenario scenario = SCENARIOS.get(name);
+        if (scenario == null) {
+            throw new IllegalArgumentException(
+                    "unknown scenario: name=%s, scenarios=%s".formatted(name, new TreeSet<>(SCENARIOS.keySet())));
+        }
+        options.validateOptions();
+        if (options.clientCount > 1 && !name.equals(STANDARD)) {
+            throw new IllegalArgumentException("only the standard scenario takes --client-count: scenario=" + name);
+        }
+        Workload workload = options.createWorkload(scenario.createKeySpace(options));
+        Terminal.printDiagnostic("Running scenario %s with seed %d.".formatted(name, options.seed));
+        try (var session =
+                new BenchSession(clusterFile, workload, options.getClientSettings(), Terminal::printDiagnostic)) {
+            var faults = new FaultInjector(localCluster, session.getObserver());
+            return new ScenarioRun(options, clusterFile, session, faults).createReport(name, scenario);
+        }
+    }
+
+    private BenchReport createReport(String name, Scenario scenario) {
+        getWorkers().getClients().forEach(client -> client.setBatchInterval(options.batchInterval));
+        if (!options.skipsPreload) {
+            session.preloadDocuments();
+        }
+        LoadReport load;
+        try (faults) {
+            load = scenario.runScenario(this);
+        } finally {
+            stopImporters();
+        }
+        CheckReport check = session.checkPromises();
+        return new BenchReport(
+                BenchReport.FORMAT_VERSION,
+                failures.isEmpty() && check.isPassed(),
+                name,
+                options.seed,
+                List.of(options.getClientSettings().share()),
+                ratePerSite,
+                figures,
+                failures,
+                check,
+                load);
+    }
+
+    BenchOptions getOptions() {
+        return options;
+    }
+
+    ClusterFile getClusterFile() {
+        return clusterFile;
+    }
+
+    BenchSession getSession() {
+        return session;
+    }
+
+    WorkerPool getWorkers() {
+        return session.getWorkers();
+    }
+
+    KeySpace getKeys() {
+        return getWorkers().getWorkload().keys();
+    }
+
+    FaultInjector getFaults() {
+        return faults;
+    }
+
+    /** Returns an open loop at {@code --rate}. */
+    LoadShape createShape() {
+        return createShape(requireNonNullElse(options.rate, DEFAULT_RATE));
+    }
+
+    /** Returns this client's part of an open loop. The report names the rate of the last call. */
+    LoadShape createShape(long totalRatePerSite) {
+        ratePerSite = totalRatePerSite;
+        return LoadShape.ofRate((double) totalRatePerSite / options.clientCount).setMix(options.mix);
+    }
+
+    /** Starts an importer for this client's share of the partitions at each site. */
+    void startImporters(boolean rewritesBody, Duration delay) {
+        for (String site : Sites.NAMES) {
+            var settings = new ImporterSettings(
+                    site, options.getClientSettings().share(), /* startsAtEnd= */ true, rewritesBody, delay);
+            importers.add(new Importer(clusterFile, settings));
+        }
+    }
+
+    long sumImporterCounter(ToLongFunction<Importer.Statistics> counter) {
+        return importers.stream()
+                .map(Importer::getStatistics)
+                .mapToLong(counter)
+                .sum();
+    }
+
+    ClusterCounters fetchCounters() {
+        return ClusterCounters.fetchCounters(clusterFile);
+    }
+
+    static long measureMillisSince(long startNanos) {
+        return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    void addFigure(String name, long value) {
+        figures.put(name, value);
+    }
+
+    void expectAtMost(String name, long value, long limit) {
+        addFigure(name, value);
+        expectCondition(value <= limit, "%s is too high: value=%d, limit=%d".formatted(name, value, limit));
+    }
+
+    void expectAtLeast(String name, long value, long minimum) {
+        addFigure(name, value);
+        expectCondition(value >= minimum, "%s is too low: value=%d, minimum=%d".formatted(name, value, minimum));
+    }
+
+    void expectCondition(boolean isMet, String failure) {
+        if (!isMet) {
+            failures.add(failure);
+        }
+    }
+
+    /** Allows a small excess, because a change of leader repeats the mutations that were in flight. */
+    void expectEachWriteSentOnce(ClusterCounters initialCounters, Load load) {
+        long sentCount = fetchCounters().getIncrease(ClusterCounters.SENT_MUTATIONS, initialCounters);
+        long writeCount = load.getAcknowledgedCount();
+        addFigure("acknowledged_write_count", writeCount);
+        expectAtMost("sent_mutation_count", sentCount, Math.round(writeCount * MAX_SENDS_PER_WRITE));
+    }
+
+    void expectServiceLevel(LoadReport load) {
+        if (!options.ignoresServiceLevel) {
+            failures.addAll(ServiceLevel.findMisses(load));
+        }
+    }
+
+    private void stopImporters() {
+        if (!importers.isEmpty()) {
+            addFigure("import_count", sumImporterCounter(Importer.Statistics::importCount));
+            addFigure("pending_import_count", sumImporterCounter(Importer.Statistics::pendingCount));
+            importers.forEach(Importer::close);
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** Records what clients sent and received, in temporary files that are read back one key at a time. */
-package io.twinsite.tools.bench.history;

@@ -1,5 +1,0 @@
-/**
- * The runs that {@code twinsite bench} offers. Each one applies loads and faults through a {@link
- * io.twinsite.tools.bench.scenario.ScenarioRun}, which then checks the history.
- */
-package io.twinsite.tools.bench.scenario;

@@ -1,2 +1,0 @@
-/** Generates the keys and the documents of a benchmark. Performs no I/O. */
-package io.twinsite.tools.bench.workload;
