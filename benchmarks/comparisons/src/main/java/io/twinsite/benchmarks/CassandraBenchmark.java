@@ -15,8 +15,8 @@ import java.util.Map;
 
 /** Saturates the Cassandra cluster of cassandra/cluster.sh at LOCAL_QUORUM, and prints one line per period. */
 public final class CassandraBenchmark {
-    private static final int IN_FLIGHT_PER_SITE = 2048;
-    private static final int NATIVE_PORT = 19042;
+    static final int IN_FLIGHT_PER_SITE = 2048;
+    private static final int NATIVE_PORT = 9042;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     private CassandraBenchmark() {}
@@ -24,8 +24,8 @@ public final class CassandraBenchmark {
     /** Arguments: the cluster's run directory, the period count, and the seconds per period. */
     public static void main(String[] arguments) throws Exception {
         var metrics = new CassandraMetrics(Path.of(arguments[0]));
-        try (CqlSession east = openSession(Site.EAST);
-                CqlSession west = openSession(Site.WEST)) {
+        try (CqlSession east = openSession(Site.EAST, "127.0.71.1");
+                CqlSession west = openSession(Site.WEST, "127.0.72.1")) {
             createTable(east);
             Map<Site, SiteClient> clients = Map.of(Site.EAST, createClient(east), Site.WEST, createClient(west));
             for (int period = 0; period < Integer.parseInt(arguments[1]); period++) {
@@ -34,7 +34,7 @@ public final class CassandraBenchmark {
         }
     }
 
-    private static CqlSession openSession(Site site) {
+    static CqlSession openSession(Site site, String host) {
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
                 .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "LOCAL_QUORUM")
                 .withString(DefaultDriverOption.PROTOCOL_VERSION, "V5")
@@ -44,13 +44,13 @@ public final class CassandraBenchmark {
                 .withInt(DefaultDriverOption.NETTY_IO_SIZE, 1)
                 .build();
         return CqlSession.builder()
-                .addContactPoint(InetSocketAddress.createUnresolved("127.0.7" + site.getId() + ".1", NATIVE_PORT))
+                .addContactPoint(InetSocketAddress.createUnresolved(host, NATIVE_PORT))
                 .withLocalDatacenter("dc" + site.getId())
                 .withConfigLoader(configuration)
                 .build();
     }
 
-    private static void createTable(CqlSession session) throws InterruptedException {
+    static void createTable(CqlSession session) throws InterruptedException {
         session.execute(
                 "CREATE KEYSPACE freight WITH replication = {'class':'NetworkTopologyStrategy','dc1':3,'dc2':3}");
         session.execute("CREATE TABLE freight.documents (id text PRIMARY KEY, body blob) "
@@ -59,7 +59,7 @@ public final class CassandraBenchmark {
         Thread.sleep(Duration.ofSeconds(2));
     }
 
-    private static SiteClient createClient(CqlSession session) {
+    static SiteClient createClient(CqlSession session) {
         PreparedStatement insert = session.prepare("INSERT INTO freight.documents (id, body) VALUES (?, ?)");
         return upsert -> session.executeAsync(insert.bind(upsert.key(), ByteBuffer.wrap(upsert.body())));
     }

@@ -1,5 +1,6 @@
 package io.twinsite.benchmarks;
 
+import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.benchmarks.UpsertSource.Upsert;
 import io.twinsite.model.Site;
 import java.time.Duration;
@@ -29,12 +30,18 @@ final class UpsertLoad {
         }
     }
 
+    private final KeySpace keys;
     private final int maxInFlightPerSite;
     private final int ratePerSite;
     private LatencyRecorder latencies = new LatencyRecorder();
     private long periodStartNanos;
 
     UpsertLoad(int maxInFlightPerSite, int ratePerSite) {
+        this(UpsertSource.DEFAULT_KEYS, maxInFlightPerSite, ratePerSite);
+    }
+
+    UpsertLoad(KeySpace keys, int maxInFlightPerSite, int ratePerSite) {
+        this.keys = keys;
         this.maxInFlightPerSite = maxInFlightPerSite;
         this.ratePerSite = ratePerSite;
     }
@@ -70,7 +77,7 @@ final class UpsertLoad {
     }
 
     private void sendUpserts(Site site, SiteClient client, long deadlineNanos) {
-        var source = new UpsertSource(site);
+        var source = new UpsertSource(keys, site);
         var permits = new Semaphore(maxInFlightPerSite);
         long startNanos = System.nanoTime();
         for (long sequence = 0; System.nanoTime() < deadlineNanos; sequence++) {
