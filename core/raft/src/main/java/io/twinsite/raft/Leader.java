@@ -103,7 +103,7 @@ final class Leader {
         if (replica.getCommitIndex() < log.getLastIndex()) {
             commitByQuorum();
         }
-        replica.applyCommittedEntries(shard.leaderReplayBytes);
+        replica.applyCommittedEntries(getMaxApplicableIndex(), shard.leaderReplayBytes);
         if (!isAcquired && replica.getAppliedIndex() >= termStartIndex && !replica.isDamaged()) {
             acquireLeadership();
         }
@@ -165,6 +165,14 @@ final class Leader {
             reads.failRequests();
             shard.host.onLeaderChanged(replica.groupId, 0, replica.getTerm());
         }
+    }
+
+    /**
+     * A committed entry is durable on a quorum, so its clients need not wait for the local sync. Unsynced entries cannot
+     * leave the cache, whose budget therefore bounds how far the state machine runs ahead of the local log.
+     */
+    private long getMaxApplicableIndex() {
+        return isAcquired && shard.cacheBytes.isAvailable() ? log.getLastIndex() : log.getDurableIndex();
     }
 
     private void acquireLeadership() {

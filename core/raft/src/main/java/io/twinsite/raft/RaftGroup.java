@@ -7,6 +7,7 @@ import io.twinsite.raft.Message.ReportRequest;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one group's messages, peer events and timers to its roles, and switches between them. */
@@ -41,6 +42,11 @@ final class RaftGroup implements ReplicatedLog {
         Leader acquiredLeader = requireAcquiredLeader();
         // The operation that met the damage may have left half of its effects in the payload.
         return replica.isDamaged() ? 0 : acquiredLeader.appendEntry(LogEntry.COMMAND, payload);
+    }
+
+    @Override
+    public Supplier<ProposalOutcome> watchProposal(long index) {
+        return new ProposalWatch(replica, index);
     }
 
     @Override
@@ -447,7 +453,7 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     private void applyAsFollower() {
-        replica.applyCommittedEntries(shard.followerReplayBytes);
+        replica.applyCommittedEntries(replica.log.getDurableIndex(), shard.followerReplayBytes);
         boolean isReplayBehind = replica.hasApplicableEntries() && !shard.cacheBytes.isAvailable();
         replica.log.evictThrough(isReplayBehind ? replica.getCommitIndex() : replica.getAppliedIndex());
     }

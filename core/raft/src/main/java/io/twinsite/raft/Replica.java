@@ -276,8 +276,7 @@ final class Replica {
     }
 
     boolean hasApplicableEntries() {
-        // Applying only durable entries keeps the engine from running ahead of the log.
-        return appliedIndex < Math.min(commitIndex, log.getDurableIndex()) && damage == null;
+        return canApplyThrough(log.getDurableIndex());
     }
 
     /** Returns whether committed entries wait to be read back from the log, as they do after a restart. */
@@ -293,8 +292,8 @@ final class Replica {
                 && shard.cacheBytes.isAvailable();
     }
 
-    void applyCommittedEntries(Budget replayBytes) {
-        while (hasApplicableEntries()) {
+    void applyCommittedEntries(long maxIndex, Budget replayBytes) {
+        while (canApplyThrough(maxIndex)) {
             LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayBytes);
             if (entry == null) {
                 detectMissingEntries();
@@ -361,6 +360,10 @@ final class Replica {
         log.appendEntry(lastIndex, lastEntry);
         setMemberships(memberships.retainPending(this::isInLog));
         return true;
+    }
+
+    private boolean canApplyThrough(long maxIndex) {
+        return appliedIndex < Math.min(commitIndex, maxIndex) && damage == null;
     }
 
     private void completeInterruptedWrites(PersistentState state) {

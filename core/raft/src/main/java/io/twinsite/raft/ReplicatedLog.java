@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import java.util.function.Supplier;
+
 /**
  * A state machine's handle on its group. {@link #propose} and {@link #requestReadIndex} are valid from {@link
  * StateMachine#onLeadershipAcquired} until {@link StateMachine#onLeadershipLost}, also from within callbacks, and throw
@@ -8,6 +10,14 @@ package io.twinsite.raft;
 public interface ReplicatedLog {
     /** Appends {@code payload} and returns its index. Raft's own entries may lie between two proposals. */
     long propose(byte[] payload);
+
+    /**
+     * Returns a query for the outcome of the unapplied proposal at {@code index}. Call this during {@link
+     * StateMachine#onLeadershipLost}; the query stays valid afterwards.
+     */
+    default Supplier<ProposalOutcome> watchProposal(long index) {
+        return () -> ProposalOutcome.UNKNOWN;
+    }
 
     /**
      * Calls back once a quorum has confirmed this leadership after this call, and every entry committed before this call

@@ -62,7 +62,7 @@ class ReplicationTest {
         cluster.loop.advanceTime(100);
 
         assertThat(cluster.getValues(3, 0)).contains(value);
-        assertThat(cluster.getValues(1, 0)).doesNotContain(value);
+        assertThat(cluster.getValues(1, 0)).contains(value);
     }
 
     @Test

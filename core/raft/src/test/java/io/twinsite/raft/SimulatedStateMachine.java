@@ -5,6 +5,7 @@ import io.twinsite.model.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Keeps the ID of every applied proposal, with 0 for Raft's own entries, and checks the callback contract. */
 final class SimulatedStateMachine implements StateMachine {
@@ -50,6 +51,10 @@ final class SimulatedStateMachine implements StateMachine {
 
     boolean isIdle() {
         return !isImporting && openExportCount == 0 && pendingReadCount == 0;
+    }
+
+    Supplier<ProposalOutcome> watchLastProposal() {
+        return log.watchProposal(lastProposedIndex);
     }
 
     long proposeValue() {
