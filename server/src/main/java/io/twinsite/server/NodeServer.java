@@ -5,6 +5,7 @@ import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Credentials;
+import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
@@ -63,16 +64,18 @@ final class NodeServer {
     private final List<ShardRunner> runners = new ArrayList<>();
     private final NodeServices services;
 
-    NodeServer(NodeConfig config) {
-        this.config = config;
-        var credentials = Credentials.read(config.credentialsFile());
-        var members = new ClusterMembers(config.members());
-        peerPort = bindPort("peer_port", config.getSelf().peerPort());
-        kvPort = bindPort("kv_port", config.getSelf().kvPort());
-        httpPort = bindPort("http_port", config.getSelf().httpPort());
+    NodeServer(NodeConfig fileConfig) {
+        var credentials = Credentials.read(fileConfig.credentialsFile());
+        var members = new ClusterMembers(fileConfig.members());
+        Member self = fileConfig.getSelf();
+        peerPort = bindPort("peer_port", fileConfig.listenHost(), self.peerPort());
+        kvPort = bindPort("kv_port", fileConfig.listenHost(), self.kvPort());
+        httpPort = bindPort("http_port", fileConfig.listenHost(), self.httpPort());
         // The ports are bound, so the previous process has stopped.
-        clock = new SystemClock(config.getSelf().host());
-        storage = NodeStorage.open(config);
+        clock = new SystemClock(self.host());
+        storage = NodeStorage.open(fileConfig);
+        config = storage.getConfig();
+        LOG.info("opened the data directory: shard_count={}", config.shardCount());
         shardSettings = ShardSettingsFactory.createSettings(config, storage.getTotalDiskBytes());
         var identity = PeerIdentity.fromConfig(config, credentials, storage.getClusterVersion());
         leaders = new LeaderDirectory(identity.self().site(), config.partitionCount());
@@ -136,8 +139,8 @@ final class NodeServer {
         runners.forEach(ShardRunner::startTicking);
     }
 
-    private ListeningPort bindPort(String configKey, int port) {
-        return new ListeningPort(configKey, new Address(config.listenHost(), port), controlLoop);
+    private ListeningPort bindPort(String configKey, String host, int port) {
+        return new ListeningPort(configKey, new Address(host, port), controlLoop);
     }
 
     private Shard createShard(int shardIndex, ShardTransport transport) {

@@ -26,6 +26,7 @@ public final class NodeStorage {
 
     private static final long WAL_SCRUB_STEP_MILLIS = 250;
 
+    private final NodeConfig config;
     private final DataDirectory directory;
     private final DiskMonitor diskMonitor;
     private final WalService wal;
@@ -33,6 +34,7 @@ public final class NodeStorage {
     private final StorageEngine engine;
 
     private NodeStorage(DataDirectory directory, NodeConfig config) {
+        this.config = config;
         this.directory = directory;
         Tuning tuning = config.tuning();
         int segmentBytes = Math.toIntExact(tuning.walSegmentSize().bytes());
@@ -63,16 +65,21 @@ public final class NodeStorage {
         var directory = DataDirectory.open(
                 config.dataDirectory(),
                 new DataDirectory.Identity(config.clusterId(), config.name().toString(), config.partitionCount()));
+        NodeConfig resolvedConfig = ShardCounts.resolveShardCount(config, directory.getClusterVersion());
         try {
-
-            return new NodeStorage(directory, config);
+            return new NodeStorage(directory, resolvedConfig);
         } catch (CorruptionException e) {
             LOG.error(
                     "the engine is corrupt and will be rebuilt from the log or the other replicas: cause={}, moved_to={}",
                     e.getMessage(),
                     directory.quarantineData());
-            return new NodeStorage(directory, config);
+            return new NodeStorage(directory, resolvedConfig);
         }
+    }
+
+    /** Returns the configuration with the shard count for which the storage was opened. */
+    NodeConfig getConfig() {
+        return config;
     }
 
     public ClusterVersion getClusterVersion() {

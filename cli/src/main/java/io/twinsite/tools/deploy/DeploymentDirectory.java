@@ -96,7 +96,7 @@ public record DeploymentDirectory(Path root) {
                         inventory.getDataDirectory(node),
                         node.getListenHost(),
                         inventory.partitionCount(),
-                        inventory.shardCount(),
+                        inventory.getShardCount(node),
                         members,
                         CREDENTIALS_FILE,
                         inventory.usesTls() ? NODE_TLS_FILES : null,

@@ -34,7 +34,7 @@ public record Inventory(
 
     private static final Map<String, Object> DEFAULTS = Map.of(
             "partition_count", NodeConfig.DEFAULT_PARTITION_COUNT,
-            "shard_count", NodeConfig.DEFAULT_SHARD_COUNT,
+            "shard_count", NodeConfig.AUTOMATIC_SHARD_COUNT,
             "data_directory", "/var/lib/twinsite",
             "tuning", Tuning.DEFAULTS);
 
@@ -48,7 +48,8 @@ public record Inventory(
             @Nullable Integer httpPort,
             @Nullable Integer peerPort,
             @Nullable Address linkAddress,
-            @Nullable String dataDirectory) {
+            @Nullable String dataDirectory,
+            @Nullable Integer shardCount) {
 
         public static final int DEFAULT_KV_PORT = 12_000;
 
@@ -107,6 +108,10 @@ public record Inventory(
 
     public boolean isLoopbackOnly() {
         return nodes.stream().allMatch(node -> isLoopback(node.getListenHost()));
+    }
+
+    int getShardCount(Node node) {
+        return requireNonNullElse(node.shardCount(), shardCount);
     }
 
     Path getDataDirectory(Node node) {

@@ -176,12 +176,8 @@ public final class LocalCluster {
 
     /** Starts a node of a running cluster unless it runs, and creates its files and its route on the link if it is new. */
     public void enableNode(NodeName name) {
-        // The shard count is derived from the node count unless it is set, and must not change while nodes run.
         var grown = new LocalCluster(
-                getDirectory(),
-                settings.withSize(
-                        Math.max(name.number(), settings.nodesPerSite()),
-                        getSizing().shardCount()));
+                getDirectory(), settings.withNodesPerSite(Math.max(name.number(), settings.nodesPerSite())));
         grown.getNodeNames().stream()
                 .filter(other -> other.number() > settings.nodesPerSite())
                 .forEach(other -> ConfigFiles.writeText(getDisabledMarker(other), ""));

@@ -53,19 +53,9 @@ public record LocalSettings(
         }
     }
 
-    LocalSettings withSize(int newNodesPerSite, int shardCount) {
+    LocalSettings withNodesPerSite(int newNodesPerSite) {
         return new LocalSettings(
-                newNodesPerSite,
-                partitions,
-                basePort,
-                link,
-                tls,
-                shardCount,
-                heap,
-                tuning,
-                jvmOptions,
-                nodeCpus,
-                linkCpus);
+                newNodesPerSite, partitions, basePort, link, tls, shards, heap, tuning, jvmOptions, nodeCpus, linkCpus);
     }
 
     public int getNodeCount() {

@@ -36,7 +36,8 @@ record LocalTopology(int basePort, int nodesPerSite) {
         int kvPort = basePort + blockIndex * PORTS_PER_NODE;
         String host = "127.0.0." + name.number();
         var linkAddress = new Address(host, kvPort + LINK_PORT_OFFSET);
-        return new Inventory.Node(name, host, "rack-" + name.number(), host, kvPort, null, null, linkAddress, null);
+        return new Inventory.Node(
+                name, host, "rack-" + name.number(), host, kvPort, null, null, linkAddress, null, null);
     }
 
     Address getControlAddress() {

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DeploymentDirectoryTest {
     private static final Inventory EXAMPLE = Inventory.read(Path.of("../deploy/inventory.json"));
     private static final NodeName FIRST_NODE = NodeName.parse("east-1");
-    private static final Inventory.Node NEW_NODE =
-            new Inventory.Node(NodeName.parse("east-4"), "east-4.example", null, null, null, null, null, null, null);
+    private static final Inventory.Node NEW_NODE = new Inventory.Node(
+            NodeName.parse("east-4"), "east-4.example", null, null, null, null, null, null, null, null);
 
     private final List<Inventory.Node> nodes = new ArrayList<>(EXAMPLE.nodes());
     private DeploymentDirectory directory;

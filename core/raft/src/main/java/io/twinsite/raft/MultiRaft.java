@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -35,6 +36,7 @@ public final class MultiRaft {
     /** {@code random} supplies the boot nonce, so it must yield different values on each boot. */
     public MultiRaft(
             int nodeId,
+            ShardId shardId,
             RaftSettings settings,
             NodeClock clock,
             RandomGenerator random,
@@ -44,7 +46,7 @@ public final class MultiRaft {
         validateNodeId(nodeId);
         groupsById = new RaftGroup[settings.groupIdLimit()];
         activeGroups = new GroupQueue(settings.groupIdLimit());
-        shard = new RaftContext(nodeId, settings, clock, random, logStore, transport, host, this::onPeerEvent);
+        shard = new RaftContext(nodeId, shardId, settings, clock, random, logStore, transport, host, this::onPeerEvent);
     }
 
     /** Opens every group in the log store, whose contents must be durable. Call once, before any other method. */
@@ -70,14 +72,19 @@ public final class MultiRaft {
      *
      * @throws MalformedDataException if the frame is malformed, in which case it affects no group
      */
-    public void receive(int senderId, byte[] frame, int offset, int length) {
+    public void receive(int senderId, ShardId senderShard, byte[] frame, int offset, int length) {
         validatePeerId(senderId);
+        if (!senderShard.overlapsShard(shard.shardId)) {
+            // The sender has yet to learn this node's shard count.
+            return;
+        }
         var reader = new ByteReader(frame, offset, length);
         FrameHeader header = FrameHeader.readFrom(reader);
         Peer sender = shard.peers.openPeer(senderId);
         try {
-            Envelope.readAll(sender.fragments.assembleBody(header, reader), shard.settings, receivedEnvelopes);
-            if (sender.receiveHeader(header)) {
+            ByteReader body = sender.openLink(senderShard.index()).fragments.assembleBody(header, reader);
+            Envelope.readAll(body, shard.settings, receivedEnvelopes);
+            if (sender.receiveHeader(senderShard, header)) {
                 deliverEnvelopes(sender);
             }
         } finally {

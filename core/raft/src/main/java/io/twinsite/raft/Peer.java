@@ -1,22 +1,24 @@
 package io.twinsite.raft;
 
-import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ShardId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * The link to one other node, shared by all groups: its outgoing frame and its failure detector.
+ * One other node, shared by all groups. It has a {@link ShardLink} for each of its shards that overlaps the local one:
+ * exactly one if the shard counts are equal.
  *
- * <p>A peer is reachable while it keeps echoing newer sequence numbers, which proves that both directions work.
- * Messages pass only while it is reachable; heartbeats always do.
+ * <p>A peer is reachable while all its links are. Messages pass only while it is reachable; heartbeats always do.
  */
 final class Peer {
-    private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
 
     /** A change of the link that every group must consider. */
     enum Event {
         /** The peer became reachable, or its leadership eligibility changed. */
         REACHABLE,
         UNREACHABLE,
-        /** The boot nonce changed. The peer is unreachable until the new process echoes a sequence number. */
+        /** A boot nonce changed. The peer is unreachable until the new process echoes a sequence number. */
         RESTARTED,
         /** A frame from the peer was lost or arrived out of order. */
         FRAME_LOST
@@ -29,7 +31,6 @@ final class Peer {
     }
 
     final int nodeId;
-    final FragmentAssembler fragments = new FragmentAssembler();
     final PeerWindow currentWindow;
 
     /** The window for entries read back from the log store, which therefore never delay current ones. */
@@ -39,17 +40,14 @@ final class Peer {
 
     private final RaftContext shard;
     private final Listener listener;
-    private final InactivityTimeout silenceTimeout;
 
-    private ByteWriter envelopeWriter = new ByteWriter();
+    /** By remote shard index. A link is never replaced, because its sequence numbers must not repeat. */
+    private final List<ShardLink> allLinks = new ArrayList<>();
 
-    private long bootNonce;
-    private long sentSequence;
-    private long receivedSequence;
-    private long echoedSequence;
+    private ShardLink[] links;
+    private int shardCount;
 
     private long steadySinceMillis;
-    private long nextHeartbeatMillis;
     private long nextLossEventMillis;
     private boolean isReachable;
     private boolean isLeadershipEligible;
@@ -61,7 +59,8 @@ final class Peer {
         this.nodeId = nodeId;
         this.shard = shard;
         this.listener = listener;
-        this.silenceTimeout = new InactivityTimeout(shard.settings);
+        this.shardCount = shard.shardId.count();
+        this.links = openOverlappingLinks();
         this.currentWindow = new PeerWindow(shard.settings.peerWindowBytes());
         this.catchUpWindow = new PeerWindow(shard.settings.peerWindowBytes() / 2);
         this.catchUpSweep = new CatchUpSweep(shard.settings.getMaxCatchUpLeadBytes());
@@ -75,8 +74,13 @@ final class Peer {
         return isReachable && isLeadershipEligible;
     }
 
+    /** Combines the links' nonces, and so changes whenever a link starts to address another process. */
     long getBootNonce() {
-        return bootNonce;
+        long combinedNonce = 0;
+        for (ShardLink link : links) {
+            combinedNonce ^= link.getBootNonce();
+        }
+        return combinedNonce;
     }
 
     /** Returns whether the peer has been reachable for the settle time, and if it has just booted, needed no catch-up. */
@@ -97,56 +101,58 @@ final class Peer {
 
     void send(Envelope envelope) {
         if (isReachable) {
-            envelope.writeTo(envelopeWriter);
+            allLinks.get(envelope.groupId() % shardCount).addEnvelope(envelope);
         } else {
             recordDroppedMessage();
         }
     }
 
-    /** Skips a sequence number, which tells the peer that it missed a message. */
+    /** Tells the peer that it missed a message. */
     void recordDroppedMessage() {
-        sentSequence++;
+        for (ShardLink link : links) {
+            link.skipSequence();
+        }
         isHeartbeatEnabled = true;
     }
 
-    /** Updates the link, and returns whether the frame's envelopes may be delivered. */
-    boolean receiveHeader(FrameHeader header) {
+    ShardLink openLink(int shardIndex) {
+        while (allLinks.size() <= shardIndex) {
+            allLinks.add(new ShardLink(nodeId, allLinks.size(), shard));
+        }
+        return allLinks.get(shardIndex);
+    }
+
+    /** Updates the link to {@code senderShard}, and returns whether the frame's envelopes may be delivered. */
+    boolean receiveHeader(ShardId senderShard, FrameHeader header) {
         isHeartbeatEnabled = true;
-        if (header.senderNonce() != bootNonce) {
-            onNonceChanged(header.senderNonce());
+        if (senderShard.count() != shardCount) {
+            allLinks.forEach(link -> link.resetLink(0));
+            shardCount = senderShard.count();
+            links = openOverlappingLinks();
         }
-        boolean wasReachable = isReachable;
-        boolean wasEligible = isLeadershipEligible;
-        hasLostFrame |= header.sequence() != receivedSequence + 1;
-        if (header.sequence() > receivedSequence) {
-            receivedSequence = header.sequence();
-            isLeadershipEligible = header.isLeadershipEligible();
+        ShardLink link = openLink(senderShard.index());
+        if (header.senderNonce() != link.getBootNonce()) {
+            link.resetLink(header.senderNonce());
+            onRestarted();
         }
-        boolean isForThisBoot = header.receiverNonce() == shard.bootNonce;
-        if (isForThisBoot && header.echoedSequence() > echoedSequence && header.echoedSequence() <= sentSequence) {
-            onEcho(header.echoedSequence());
-        } else if (isForThisBoot && header.fragmentOffset() > 0) {
-            // The fragments of one body share an echo, and newer echoes are queued behind them.
-            silenceTimeout.recordContact(shard.getNowMillis());
-        }
-        if (isReachable && (!wasReachable || wasEligible != isLeadershipEligible)) {
-            listener.onPeerEvent(this, Event.REACHABLE);
-        }
-        return isForThisBoot && isReachable;
+        hasLostFrame |= !link.receiveHeader(header);
+        updateReachability();
+        return header.receiverNonce() == shard.bootNonce && isReachable;
     }
 
     void onDisconnected() {
-        // Frames that are already queued must not make the peer reachable again.
-        echoedSequence = sentSequence;
-        nextHeartbeatMillis = 0;
-        markUnreachable();
+        for (ShardLink link : links) {
+            link.onDisconnected();
+        }
+        updateReachability();
     }
 
     void tick() {
         long nowMillis = shard.getNowMillis();
-        if (isReachable && silenceTimeout.checkExpired(nowMillis)) {
-            markUnreachable();
+        for (ShardLink link : links) {
+            link.checkTimeout();
         }
+        updateReachability();
         isNewProcess &= !hasSettled();
         catchUpSweep.startTick(nowMillis);
         if (hasLostFrame && nowMillis >= nextLossEventMillis) {
@@ -159,66 +165,39 @@ final class Peer {
     void flush() {
         currentWindow.resumeWaiters();
         catchUpWindow.resumeWaiters();
-        int envelopeBytes = envelopeWriter.getSize();
-        if (envelopeBytes == 0 && (!isHeartbeatEnabled || shard.getNowMillis() < nextHeartbeatMillis)) {
-            return;
-        }
-        nextHeartbeatMillis = shard.getNowMillis() + shard.settings.getHeartbeatIntervalMillis();
-        int maxFragmentBytes = shard.settings.getMaxFragmentBytes();
-        int offset = 0;
-        do {
-            sendFragment(offset, Math.min(maxFragmentBytes, envelopeBytes - offset));
-            offset += maxFragmentBytes;
-        } while (offset < envelopeBytes);
-        envelopeWriter.clear();
-        if (envelopeBytes > MAX_RETAINED_BUFFER_BYTES) {
-            envelopeWriter = new ByteWriter();
+        for (ShardLink link : links) {
+            link.flush(isHeartbeatEnabled);
         }
     }
 
-    private void sendFragment(int offset, int length) {
-        sentSequence++;
-        boolean isLastFragment = offset + length == envelopeWriter.getSize();
-        ByteWriter frame = shard.frameWriter;
-        frame.clear();
-        new FrameHeader(
-                        shard.bootNonce,
-                        bootNonce,
-                        sentSequence,
-                        receivedSequence,
-                        shard.acceptsLeadership(),
-                        offset,
-                        isLastFragment)
-                .writeTo(frame);
-        frame.writeRaw(envelopeWriter.getBuffer(), offset, length);
-        shard.transport.send(nodeId, frame.getBuffer(), frame.getSize());
+    private ShardLink[] openOverlappingLinks() {
+        return Arrays.stream(shard.shardId.listOverlappingIndexes(shardCount))
+                .mapToObj(this::openLink)
+                .toArray(ShardLink[]::new);
     }
 
-    private void onNonceChanged(long nonce) {
-        bootNonce = nonce;
-        receivedSequence = 0;
+    private void onRestarted() {
+
         isNewProcess = true;
         isReachable = false;
-        nextHeartbeatMillis = 0;
-        // Invariant: a reply reaches only the process that sent the request.
-        envelopeWriter.clear();
-        recordDroppedMessage();
         listener.onPeerEvent(this, Event.RESTARTED);
     }
 
-    private void onEcho(long sequence) {
-        echoedSequence = sequence;
-        silenceTimeout.recordContact(shard.getNowMillis());
-        if (!isReachable) {
-            isReachable = true;
-            steadySinceMillis = shard.getNowMillis();
-            nextHeartbeatMillis = 0;
+    private void updateReachability() {
+        boolean wasReachable = isReachable;
+        boolean wasEligible = isLeadershipEligible;
+        isReachable = true;
+        isLeadershipEligible = true;
+        for (ShardLink link : links) {
+            isReachable &= link.isReachable();
+            isLeadershipEligible &= link.isLeadershipEligible();
         }
-    }
-
-    private void markUnreachable() {
-        if (isReachable) {
-            isReachable = false;
+        if (isReachable && !wasReachable) {
+            steadySinceMillis = shard.getNowMillis();
+        }
+        if (isReachable && (!wasReachable || wasEligible != isLeadershipEligible)) {
+            listener.onPeerEvent(this, Event.REACHABLE);
+        } else if (wasReachable && !isReachable) {
             listener.onPeerEvent(this, Event.UNREACHABLE);
         }
     }

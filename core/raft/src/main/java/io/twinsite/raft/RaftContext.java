@@ -2,6 +2,7 @@ package io.twinsite.raft;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import java.util.random.RandomGenerator;
 
 /** The services, budgets and time that all groups of a shard share. */
@@ -17,6 +18,7 @@ final class RaftContext {
     private static final int MIN_READ_BACK_CREDIT_BYTES = 64 << 10;
 
     final int nodeId;
+    final ShardId shardId;
     final long bootNonce;
     final RaftSettings settings;
     final RandomGenerator random;
@@ -61,6 +63,7 @@ final class RaftContext {
 
     RaftContext(
             int nodeId,
+            ShardId shardId,
             RaftSettings settings,
             NodeClock clock,
             RandomGenerator random,
@@ -69,6 +72,7 @@ final class RaftContext {
             RaftHost host,
             Peer.Listener peerListener) {
         this.nodeId = nodeId;
+        this.shardId = shardId;
         this.bootNonce = random.nextLong(1, Long.MAX_VALUE);
         this.settings = settings;
         this.clock = clock;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ShardId;
 import io.twinsite.raft.Message.Append;
 import io.twinsite.raft.Message.AppendAccepted;
 import io.twinsite.raft.Message.NotLeader;
@@ -38,7 +39,14 @@ class MessageExchangeTest {
     private final List<Message> replies = new ArrayList<>();
     private final Map<Integer, FrameHeader> lastHeaders = new HashMap<>();
     private final MultiRaft raft = new MultiRaft(
-            1, SETTINGS, cluster.loop, cluster.random, logStore, this::recordFrame, new SimulatedNode(1, cluster));
+            1,
+            ShardId.SINGLE,
+            SETTINGS,
+            cluster.loop,
+            cluster.random,
+            logStore,
+            (nodeId, _, buffer, length) -> recordFrame(nodeId, buffer, length),
+            new SimulatedNode(1, cluster));
     private long sequence;
 
     MessageExchangeTest() {
@@ -145,7 +153,7 @@ class MessageExchangeTest {
                 .writeTo(writer);
         new Envelope(GROUP, HISTORY_ID, term, message).writeTo(writer);
         replies.clear();
-        raft.receive(senderId, writer.getBuffer(), 0, writer.getSize());
+        raft.receive(senderId, ShardId.SINGLE, writer.getBuffer(), 0, writer.getSize());
         raft.flush();
     }
 

@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.ShardId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -94,6 +95,7 @@ final class SimulatedNetwork {
         busyUntilMillis.put(link, sentMillis);
         cluster.loop.scheduleAction(
                 sentMillis - nowMillis + delayMillis,
-                () -> receiver.scheduleTurn(0, () -> receiver.raft.receive(senderId, frame, 0, frame.length)));
+                () -> receiver.scheduleTurn(
+                        0, () -> receiver.raft.receive(senderId, ShardId.SINGLE, frame, 0, frame.length)));
     }
 }

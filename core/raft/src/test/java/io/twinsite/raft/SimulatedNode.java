@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.model.ShardId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +42,12 @@ final class SimulatedNode implements RaftHost {
     void startProcess() {
         raft = new MultiRaft(
                 nodeId,
+                ShardId.SINGLE,
                 cluster.settings,
                 cluster.loop,
                 cluster.random,
                 disk.logStore(),
-                (receiverId, buffer, length) ->
+                (receiverId, _, buffer, length) ->
                         cluster.network.sendFrame(nodeId, receiverId, Arrays.copyOf(buffer, length)),
                 this);
         raft.openStoredGroups();

@@ -5,6 +5,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ChangeSource;
+import io.twinsite.replicator.api.LinkAddress;
 import io.twinsite.replicator.api.LinkTransport;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.replicator.api.ReplicatorStatus;
@@ -47,7 +48,7 @@ public final class Replicator implements AutoCloseable {
     /**
      * Creates a replicator that runs no partition yet.
      *
-     * @param remoteLeaders maps a partition to its leader's node at the other site; may be stale, or 0 for unknown
+     * @param remoteLeaders maps a partition to the {@link LinkAddress} of its leader at the other site; may be stale or unknown
      */
     public Replicator(
             Site localSite,
@@ -91,12 +92,12 @@ public final class Replicator implements AutoCloseable {
     }
 
     /**
-     * Accepts a frame from {@code remoteNode}. Keeps no reference to {@code buffer}.
+     * Accepts a frame from {@code remoteAddress}. Keeps no reference to {@code buffer}.
      *
      * @throws MalformedDataException if the bytes are not a frame, which then counts as lost
      */
-    public void receive(int remoteNode, byte[] buffer, int offset, int length) {
-        dispatcher.enqueueFrame(links.getLink(remoteNode), buffer, offset, length);
+    public void receive(int remoteAddress, byte[] buffer, int offset, int length) {
+        dispatcher.enqueueFrame(links.getLink(remoteAddress), buffer, offset, length);
         dispatcher.dispatchMessages(clock.getMonotonicNanos());
     }
 
@@ -179,7 +180,7 @@ public final class Replicator implements AutoCloseable {
             if (hasData) {
                 sender.chargeFrame(frame.length);
             }
-            transport.send(link.getRemoteNode(), frame);
+            transport.send(link.getRemoteAddress(), frame);
         }
         catchingUp |= (hasData || sender.isReadingRange(link)) && sender.hasDataToSend(link, nowNanos);
         return hasData;

@@ -5,6 +5,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.AttributeEdit;
@@ -21,6 +22,7 @@ import io.twinsite.raft.RaftHost;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.raft.StateMachine;
 import io.twinsite.replicator.Replicator;
+import io.twinsite.replicator.api.LinkAddress;
 import io.twinsite.shard.clock.ClockExchange;
 import io.twinsite.shard.clock.SiteClock;
 import io.twinsite.shard.repair.RecordRepairer;
@@ -28,6 +30,7 @@ import io.twinsite.shard.replication.PartitionChangeSource;
 import io.twinsite.shard.replication.PartitionTargetStore;
 import io.twinsite.shard.routing.Announcement;
 import io.twinsite.shard.routing.LeaderAnnouncer;
+import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.SiteSpace;
 import io.twinsite.shard.space.SpaceAdmission;
 import io.twinsite.shard.space.SpaceLevel;
@@ -50,10 +53,11 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements AutoCloseable {
     public static final int TICK_INTERVAL_MILLIS = 10;
 
-    private final int shardIndex;
+    private final ShardId id;
     private final ShardSettings settings;
     private final NodeClock clock;
     private final @Nullable Partition[] partitions;
+    private final PeerShards peerShards;
     private final Replicator replicator;
     private final ShardContext storeContext;
     private final MultiRaft raft;
@@ -69,24 +73,30 @@ public final class Shard implements AutoCloseable {
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
-        this.shardIndex = shardIndex;
+        this.id = new ShardId(shardIndex, settings.shardCount());
         this.settings = settings;
         this.clock = environment.clock();
         Site site = settings.self().site();
         ShardTransport transport = environment.transport();
         partitions = new Partition[settings.partitionCount()];
+        peerShards = new PeerShards(id, transport);
         announcer = new LeaderAnnouncer(
-                settings.self(), clock, transport, environment.leaders(), environment.clusterVersion());
+                settings.self(), clock, peerShards, environment.leaders(), environment.clusterVersion());
         siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
-        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, environment);
+        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, peerShards, environment);
         replicator = new Replicator(
                 site,
                 settings.partitionCount(),
                 settings.replicator(),
                 clock,
                 environment.random(),
-                (node, frame) -> transport.sendFrame(new NodeId(site.getPeer(), node), FrameKind.STREAM, frame),
-                partition -> environment.leaders().getLeader(site.getPeer(), partition));
+                (address, frame) -> transport.sendFrame(
+                        new NodeId(site.getPeer(), LinkAddress.getNodeNumber(address)),
+                        LinkAddress.getShardIndex(address),
+                        FrameKind.STREAM,
+                        frame,
+                        frame.length),
+                partition -> findRemoteLeader(environment.leaders(), partition));
         storeContext = new ShardContext(
                 site,
                 clock,
@@ -99,23 +109,25 @@ public final class Shard implements AutoCloseable {
         storeContext.setSiteTime(siteClock);
         raft = new MultiRaft(
                 settings.self().number(),
+                id,
                 settings.raft(),
                 clock,
                 environment.random(),
                 new WalLogStore(environment.wal().getShard(shardIndex)),
-                (node, buffer, length) -> transport.sendFrame(new NodeId(site, node), FrameKind.RAFT, buffer, length),
+                (node, index, buffer, length) ->
+                        transport.sendFrame(new NodeId(site, node), index, FrameKind.RAFT, buffer, length),
                 new PartitionHost());
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
-        siteSpace = new SiteSpace(settings.self(), clock, transport);
+        siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
-        recordRepairer = new RecordRepairer(settings.self(), environment, raft);
+        recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
     public void openReplicas(List<Membership> initialMemberships) {
         raft.openStoredGroups();
-        for (int partition = shardIndex; partition < partitions.length; partition += settings.shardCount()) {
+        for (int partition = id.index(); partition < partitions.length; partition += id.count()) {
             Membership membership = initialMemberships.get(partition);
             if (membership.isMember(settings.self().number())) {
                 raft.bootstrapGroup(partition, membership);
@@ -188,19 +200,21 @@ public final class Shard implements AutoCloseable {
      *
      * @throws MalformedDataException if the frame is malformed, which then counts as lost
      */
-    public void receiveFrame(NodeId sender, FrameKind kind, byte[] buffer, int length) {
+    public void receiveFrame(NodeId sender, ShardId senderShard, FrameKind kind, byte[] buffer, int length) {
+        peerShards.recordShardCount(sender, senderShard.count());
         boolean isSameSite = sender.site() == settings.self().site();
         if (kind == FrameKind.RAFT && isSameSite) {
-            raft.receive(sender.number(), buffer, 0, length);
+            raft.receive(sender.number(), senderShard, buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
-            damageBarrier.runStep(() -> replicator.receive(sender.number(), buffer, 0, length));
+            int address = LinkAddress.packAddress(sender.number(), senderShard.index());
+            damageBarrier.runStep(() -> replicator.receive(address, buffer, 0, length));
         } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
             siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
         } else if (kind == FrameKind.RECORD_REPAIR) {
             damageBarrier.runStep(() -> recordRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
-            announcer.receiveAnnouncement(sender, announcement);
+            announcer.receiveAnnouncement(sender, announcement.retainPartitions(id));
             siteClock.recordWallClock(sender, announcement.wallMillis());
         } else if (kind == FrameKind.RUNNING_TIME && isSameSite) {
             clockExchange.receiveRunningTime(sender, Arrays.copyOf(buffer, length));
@@ -219,10 +233,11 @@ public final class Shard implements AutoCloseable {
         long replicaCount = getPartitions().stream()
                 .filter(partition -> partition.getAppliedIndex() > 0)
                 .count();
-        siteSpace.setLocalReport(new SpaceReport(level, engineBytes / Math.max(1, replicaCount)));
+        siteSpace.setLocalReport(new SpaceReport(level, engineBytes / id.count() / Math.max(1, replicaCount)));
     }
 
-    public void onPeerConnected(NodeId peer) {
+    public void onPeerConnected(NodeId peer, int peerShardCount) {
+        peerShards.recordShardCount(peer, peerShardCount);
         clockExchange.sendRunningTime(peer);
         announcer.sendAnnouncement(peer);
     }
@@ -270,7 +285,11 @@ public final class Shard implements AutoCloseable {
     }
 
     public int getIndex() {
-        return shardIndex;
+        return id.index();
+    }
+
+    public ShardId getId() {
+        return id;
     }
 
     public @Nullable Partition findPartition(int partition) {
@@ -364,6 +383,14 @@ public final class Shard implements AutoCloseable {
                         new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
             }
         }
+    }
+
+    private int findRemoteLeader(LeaderDirectory leaders, int partition) {
+        Site remoteSite = settings.self().site().getPeer();
+        int number = leaders.getLeader(remoteSite, partition);
+        return number == LeaderDirectory.NO_LEADER
+                ? LinkAddress.UNKNOWN
+                : LinkAddress.packAddress(number, peerShards.getShardIndex(new NodeId(remoteSite, number), partition));
     }
 
     // The request is not yet validated, so its paths are not parsed.

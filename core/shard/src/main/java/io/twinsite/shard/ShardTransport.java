@@ -1,12 +1,8 @@
 package io.twinsite.shard;
 
-/** Carries frames to the same shard of another node. May drop, duplicate, delay or reorder whole frames. */
+/** Carries frames to a shard of another node. May drop, duplicate, delay or reorder whole frames. */
 @FunctionalInterface
 public interface ShardTransport {
     /** Sends the first {@code length} bytes. Must not block, retain or modify {@code buffer}, or call back into the shard. */
-    void sendFrame(NodeId target, FrameKind kind, byte[] buffer, int length);
-
-    default void sendFrame(NodeId target, FrameKind kind, byte[] frame) {
-        sendFrame(target, kind, frame, frame.length);
-    }
+    void sendFrame(NodeId target, int shardIndex, FrameKind kind, byte[] buffer, int length);
 }

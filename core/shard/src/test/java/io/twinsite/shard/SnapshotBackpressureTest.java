@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
@@ -86,9 +87,10 @@ class SnapshotBackpressureTest implements NodeClock {
         var self = new NodeId(Site.EAST, number);
         var wal = WriteAheadLog.open(new MemoryDisk(), new WalOptions(1, 1 << 20, 4));
         var engine = new MemoryEngine(EngineOptions.createDefault(1, 1));
-        ShardTransport transport = (target, kind, buffer, length) -> {
+        ShardTransport transport = (target, _, kind, buffer, length) -> {
             byte[] frame = Arrays.copyOf(buffer, length);
-            deliveries.add(() -> nodes.get(target.number()).shard().receiveFrame(self, kind, frame, length));
+            deliveries.add(
+                    () -> nodes.get(target.number()).shard().receiveFrame(self, ShardId.SINGLE, kind, frame, length));
         };
         var shard = new Shard(
                 0,

@@ -20,6 +20,10 @@ public record EngineOptions(
                 partitionCount, shardCount, DEFAULT_CACHE_BYTES, DEFAULT_FLUSH_BYTES, DEFAULT_FLUSH_INTERVAL);
     }
 
+    public EngineOptions withShardCount(int newShardCount) {
+        return new EngineOptions(partitionCount, newShardCount, cacheBytes, flushBytes, flushInterval);
+    }
+
     public EngineOptions withCacheBytes(long newCacheBytes) {
         return new EngineOptions(partitionCount, shardCount, newCacheBytes, flushBytes, flushInterval);
     }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.config.ConfigFiles;
+import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.tools.report.Placements;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -19,11 +22,15 @@ class RollingRestartIT {
     static final SdkClients SDK = new SdkClients(CLUSTER);
 
     @Test
-    void failsNoWriteWhileEachNodeOfSiteRestarts() {
+    void failsNoWriteWhileEachNodeOfSiteRestartsWithAnotherShardCount() {
         try (var writers = new CheckedWriters(SDK.getCollection("east"))) {
-            for (String name : List.of("east-1", "east-2", "east-3")) {
+            List<Integer> shardCounts = List.of(4, NodeConfig.AUTOMATIC_SHARD_COUNT, 3);
+            for (int index = 0; index < shardCounts.size(); index++) {
+                String name = "east-" + (index + 1);
                 CLUSTER.runTwinsite("cluster", "ok-to-stop", name, "--wait=60s").assertSuccess();
                 CLUSTER.getNode(name).stop();
+                Path configFile = CLUSTER.getLocalCluster().getDirectory().resolve(name, "node.json");
+                ConfigFiles.write(configFile, NodeConfig.read(configFile).withShardCount(shardCounts.get(index)));
                 CLUSTER.startNodes(name);
             }
 

@@ -1,5 +1,6 @@
 package io.twinsite.protocol.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId identifies the pair of sites; nodes refuse peers and data directories of another cluster
  * @param listenHost local address that all three ports bind to
- * @param shardCount event loops per node; equal on all nodes of both sites
+ * @param shardCount this node's event loops, or {@link #AUTOMATIC_SHARD_COUNT}
  * @param members the nodes of both sites, this one included
  * @param tls certificates for all three ports, or null for plain TCP
  * @param faultInjection whether the node accepts fault commands such as clock steps
@@ -22,7 +23,7 @@ public record NodeConfig(
         Path dataDirectory,
         String listenHost,
         int partitionCount,
-        int shardCount,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shardCount,
         List<Member> members,
         Path credentialsFile,
         @Nullable TlsFiles tls,
@@ -30,7 +31,7 @@ public record NodeConfig(
         Tuning tuning) {
 
     public static final int DEFAULT_PARTITION_COUNT = 1024;
-    public static final int DEFAULT_SHARD_COUNT = 2;
+    public static final int AUTOMATIC_SHARD_COUNT = 0;
     public static final int MAX_PARTITION_COUNT = 1024;
     public static final int MAX_SHARD_COUNT = 16;
 
@@ -40,7 +41,7 @@ public record NodeConfig(
             "partition_count",
             DEFAULT_PARTITION_COUNT,
             "shard_count",
-            DEFAULT_SHARD_COUNT,
+            AUTOMATIC_SHARD_COUNT,
             "fault_injection",
             false,
             "tuning",
@@ -53,7 +54,7 @@ public record NodeConfig(
             throw new IllegalArgumentException(
                     "partition_count must be a power of two: partition_count=" + partitionCount);
         }
-        Validation.requireInRange("shard_count", shardCount, 1, MAX_SHARD_COUNT);
+        Validation.requireInRange("shard_count", shardCount, AUTOMATIC_SHARD_COUNT, MAX_SHARD_COUNT);
         members = List.copyOf(members);
         validateMembers(name, members);
     }
@@ -61,6 +62,21 @@ public record NodeConfig(
     /** Reads and validates {@code file}, or throws {@link ConfigException}. */
     public static NodeConfig read(Path file) {
         return ConfigFiles.read(file, NodeConfig.class, DEFAULTS);
+    }
+
+    public NodeConfig withShardCount(int newShardCount) {
+        return new NodeConfig(
+                name,
+                clusterId,
+                dataDirectory,
+                listenHost,
+                partitionCount,
+                newShardCount,
+                members,
+                credentialsFile,
+                tls,
+                faultInjection,
+                tuning);
     }
 
     public Member getSelf() {

@@ -36,11 +36,10 @@ final class ReplicaControl {
     ReplicaControl(NodeServices services) {
         this.services = services;
         ShardGroup shards = services.shards();
-        int shardCount = services.config().shardCount();
         report = new Procedure<>(services, "membership.report", Boolean.class, Report.class, _ -> createReport(shards));
         execution = new Procedure<>(services, "membership.execute", Orders.class, Boolean.class, request -> {
             Blocking.awaitResult(shards.updateAllShards(shard -> request.orders().stream()
-                    .filter(order -> order.partition() % shardCount == shard.getIndex())
+                    .filter(order -> shard.getId().ownsPartition(order.partition()))
                     .forEach(order -> order.executeOn(shard.getRaft()))));
             return true;
         });

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 
 /** Calls named handlers on any node of either site, this one included. Thread-safe. */
 public final class ClusterRpc implements PeerListener {
-    private static final int LANE_INDEX = 0;
     private static final Logger LOG = LoggerFactory.getLogger(ClusterRpc.class);
 
     private record PendingCall(NodeId target, CompletableFuture<byte[]> result, Future<?> timer) {}
@@ -41,7 +40,7 @@ public final class ClusterRpc implements PeerListener {
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
         this.self = identity.self();
         this.eventLoop = eventLoop;
-        lane = new PeerChannel(LANE_INDEX, eventLoop, identity, members, this);
+        lane = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
     }
 
     public PeerChannel getPeerChannel() {
@@ -85,7 +84,7 @@ public final class ClusterRpc implements PeerListener {
     }
 
     @Override
-    public void onConnected(NodeId peer) {
+    public void onConnected(NodeId peer, int peerShardCount) {
         connectedPeers.add(peer);
         LOG.info("connected to {}", peer);
     }
@@ -113,7 +112,7 @@ public final class ClusterRpc implements PeerListener {
         writer.writeVarLong(callId);
         writer.writeString(method);
         writer.writeBytes(request);
-        if (!lane.sendFrame(target, FrameKind.RPC_REQUEST, writer.getBuffer(), writer.getSize())) {
+        if (!lane.sendFrame(target, 0, FrameKind.RPC_REQUEST, writer.getBuffer(), writer.getSize())) {
             failCall(callId, "is unreachable", false);
         }
     }

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.twinsite.model.MalformedDataException;
 import java.util.List;
 
 /** Reads the preamble of each accepted connection and moves the connection to its lane. Runs on one event loop. */
@@ -26,6 +25,11 @@ public final class PeerAcceptor extends ChannelInitializer<Channel> {
                 .addLast(new ReadTimeoutHandler(PeerConnection.SILENCE_TIMEOUT_SECONDS), new PreambleReader());
     }
 
+    /** A dialer that assumes more shards than this node has gets the last lane, whose greeting corrects it. */
+    private PeerChannel selectLane(int channelIndex) {
+        return lanes.get(Math.min(channelIndex, lanes.size() - 1));
+    }
+
     private final class PreambleReader extends SimpleChannelInboundHandler<ByteBuf> {
         private final ByteBuf received = Unpooled.buffer();
         private boolean isMoving;
@@ -37,12 +41,9 @@ public final class PeerAcceptor extends ChannelInitializer<Channel> {
                 return;
             }
             int channelIndex = Preamble.decodeChannelIndex(received);
-            if (channelIndex >= lanes.size()) {
-                throw new MalformedDataException("the peer has a larger shard_count: lane_index=%d, lane_count=%d"
-                        .formatted(channelIndex, lanes.size()));
-            }
+
             isMoving = true;
-            moveToPeerChannel(context.channel(), lanes.get(channelIndex));
+            moveToPeerChannel(context.channel(), selectLane(channelIndex));
         }
 
         private void moveToPeerChannel(Channel channel, PeerChannel lane) {

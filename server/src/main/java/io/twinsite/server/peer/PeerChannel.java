@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.twinsite.model.ShardId;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.shard.FrameKind;
@@ -19,19 +20,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps one outbound connection to the same lane of every other member. Confined to its event loop. */
+/**
+ * The connections of the RPC client or of one shard: one outbound connection to the RPC channel, or to each overlapping
+ * shard, of every other member. Confined to its event loop.
+ */
 public final class PeerChannel {
+    public static final int FIRST_SHARD_CHANNEL_INDEX = 1;
+    static final int RPC_CHANNEL_INDEX = 0;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final int REDIAL_INTERVAL_MILLIS = 500;
 
-    private final int channelIndex;
+    private record Endpoint(NodeId node, int shardIndex) {}
+
+    private final boolean isRpcChannel;
+    private final ShardId localShard;
     private final EventLoop eventLoop;
     private final PeerIdentity identity;
     private final ClusterMembers members;
     private final PeerListener listener;
     private final RefusalLog refusalLog = new RefusalLog();
-    private final Set<NodeId> dialedPeers = new HashSet<>();
-    private final Map<NodeId, PeerConnection> connections = new HashMap<>();
+    private final Set<Endpoint> dialedEndpoints = new HashSet<>();
+    private final Map<NodeId, Integer> shardCountsByPeer = new HashMap<>();
+    private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
 
     public PeerChannel(
             int channelIndex,
@@ -39,7 +50,9 @@ public final class PeerChannel {
             PeerIdentity identity,
             ClusterMembers members,
             PeerListener listener) {
-        this.channelIndex = channelIndex;
+        this.isRpcChannel = channelIndex == RPC_CHANNEL_INDEX;
+        this.localShard =
+                new ShardId(isRpcChannel ? 0 : channelIndex - FIRST_SHARD_CHANNEL_INDEX, identity.shardCount());
         this.eventLoop = eventLoop;
         this.identity = identity;
         this.members = members;
@@ -52,9 +65,9 @@ public final class PeerChannel {
                 this::reconcileConnections, 0, REDIAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Returns false if the frame was certainly not sent. */
-    public boolean sendFrame(NodeId peer, FrameKind kind, byte[] buffer, int length) {
-        PeerConnection connection = connections.get(peer);
+    /** Returns false if the frame was certainly not sent. {@code shardIndex} is 0 on the RPC channel. */
+    public boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] buffer, int length) {
+        PeerConnection connection = connections.get(new Endpoint(peer, shardIndex));
         return connection != null && connection.sendFrame(kind, buffer, length);
     }
 
@@ -67,7 +80,7 @@ public final class PeerChannel {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        new PeerConnection(channel, identity, null, listener, refusalLog, accepted -> dialPeer(accepted.getPeer()))
+        new PeerConnection(channel, identity, localShard.index(), null, listener, refusalLog, this::onAuthenticated)
                 .startHandshake();
     }
 
@@ -80,9 +93,22 @@ public final class PeerChannel {
         }
     }
 
+    private void onAuthenticated(PeerConnection connection) {
+        shardCountsByPeer.put(connection.getPeer(), connection.getPeerShard().count());
+        dialPeer(connection.getPeer());
+    }
+
     private void dialPeer(NodeId peer) {
+        int shardCount = isRpcChannel ? 1 : shardCountsByPeer.getOrDefault(peer, localShard.count());
+        for (int shardIndex : localShard.listOverlappingIndexes(shardCount)) {
+            dialEndpoint(new Endpoint(peer, shardIndex));
+        }
+    }
+
+    private void dialEndpoint(Endpoint endpoint) {
+        NodeId peer = endpoint.node();
         Member member = members.findMember(peer);
-        if (member == null || peer.equals(identity.self()) || !dialedPeers.add(peer)) {
+        if (member == null || peer.equals(identity.self()) || !dialedEndpoints.add(endpoint)) {
             return;
         }
         Address address =
@@ -90,13 +116,13 @@ public final class PeerChannel {
         // Name resolution blocks, so it must not run on the event loop.
         Thread.startVirtualThread(() -> {
             InetSocketAddress resolvedAddress = address.toSocketAddress();
-            eventLoop.execute(() -> openChannel(peer, resolvedAddress));
+            eventLoop.execute(() -> openChannel(endpoint, resolvedAddress));
         });
     }
 
-    private void openChannel(NodeId peer, InetSocketAddress address) {
+    private void openChannel(Endpoint endpoint, InetSocketAddress address) {
         if (address.isUnresolved()) {
-            dialedPeers.remove(peer);
+            dialedEndpoints.remove(endpoint);
             return;
         }
         ChannelFuture connect = new Bootstrap()
@@ -107,26 +133,36 @@ public final class PeerChannel {
                 .connect(address);
         connect.addListener(_ -> {
             if (connect.isSuccess()) {
-                startOutboundConnection(peer, address, connect.channel());
+                startOutboundConnection(endpoint, address, connect.channel());
             } else {
-                eventLoop.execute(() -> dialedPeers.remove(peer));
+                eventLoop.execute(() -> dialedEndpoints.remove(endpoint));
             }
         });
     }
 
-    private void startOutboundConnection(NodeId peer, InetSocketAddress address, Channel channel) {
+    private void startOutboundConnection(Endpoint endpoint, InetSocketAddress address, Channel channel) {
+        NodeId peer = endpoint.node();
+        int channelIndex = isRpcChannel ? RPC_CHANNEL_INDEX : FIRST_SHARD_CHANNEL_INDEX + endpoint.shardIndex();
         var _ = channel.writeAndFlush(Preamble.encode(channelIndex));
         SslContext tls = identity.clientTls();
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.getHostString(), address.getPort()));
         }
-        var connection = new PeerConnection(channel, identity, peer, listener, refusalLog, authenticated -> {
-            connections.put(peer, authenticated);
-            listener.onConnected(peer);
-        });
+        var connection =
+                new PeerConnection(channel, identity, localShard.index(), peer, listener, refusalLog, authenticated -> {
+                    onAuthenticated(authenticated);
+                    ShardId peerShard = authenticated.getPeerShard();
+                    if (peerShard.index() == endpoint.shardIndex() && peerShard.overlapsShard(localShard)) {
+                        connections.put(endpoint, authenticated);
+                        listener.onConnected(peer, peerShard.count());
+                    } else {
+                        // The endpoint was dialed for another shard count.
+                        authenticated.close();
+                    }
+                });
         connection.runAfterClose(() -> {
-            dialedPeers.remove(peer);
-            if (connections.remove(peer) != null) {
+            dialedEndpoints.remove(endpoint);
+            if (connections.remove(endpoint) != null) {
                 listener.onDisconnected(peer);
             }
         });

@@ -8,6 +8,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.twinsite.model.ShardId;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     PeerConnection(
             Channel channel,
             PeerIdentity identity,
+            int shardIndex,
             @Nullable NodeId dialedPeer,
             PeerListener listener,
             RefusalLog refusalLog,
@@ -50,12 +52,16 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.listener = listener;
         this.refusalLog = refusalLog;
         this.onAuthenticated = onAuthenticated;
-        handshake =
-                new PeerHandshake(identity, dialedPeer, message -> writeFrame(CONTROL_CODE, message, message.length));
+        handshake = new PeerHandshake(
+                identity, shardIndex, dialedPeer, message -> writeFrame(CONTROL_CODE, message, message.length));
     }
 
     public NodeId getPeer() {
         return Objects.requireNonNull(peer, "the handshake is incomplete");
+    }
+
+    public ShardId getPeerShard() {
+        return handshake.getPeerShard();
     }
 
     void startHandshake() {

@@ -4,12 +4,15 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.ShardId;
 import io.twinsite.protocol.kv.ScramKeys;
 import io.twinsite.shard.NodeId;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerHandshake {
     private static final int NONCE_BYTES = 16;
+    private static final String SHARD_COUNT_PREFIX = " shard_count=";
+    private static final Pattern SETTINGS = Pattern.compile("(.*)" + SHARD_COUNT_PREFIX + "(\\d{1,2})", Pattern.DOTALL);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final PeerIdentity identity;
@@ -28,25 +33,32 @@ final class PeerHandshake {
     private final byte[] localGreeting;
     private byte @Nullable [] remoteGreeting;
     private int peerVersion = ClusterVersion.V1;
+    private ShardId peerShard;
 
-    /** {@code dialedPeer} is null on the accepting side. */
-    PeerHandshake(PeerIdentity identity, @Nullable NodeId dialedPeer, Consumer<byte[]> sender) {
+    /** {@code dialedPeer} is null on the accepting side. {@code shardIndex} is 0 on the RPC channel. */
+    PeerHandshake(PeerIdentity identity, int shardIndex, @Nullable NodeId dialedPeer, Consumer<byte[]> sender) {
         this.identity = identity;
         this.dialedPeer = dialedPeer;
         this.sender = sender;
+        this.peerShard = new ShardId(shardIndex, identity.shardCount());
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         var writer = new ByteWriter();
         identity.self().writeTo(writer);
-        writer.writeString(identity.clusterSettings());
+        writer.writeString(formatSettings());
         writer.writeBytes(nonce);
         writer.writeByte(ClusterVersion.LATEST);
+        writer.writeByte(shardIndex);
         localGreeting = writer.toByteArray();
     }
 
     /** Returns the highest cluster version that the authenticated peer can read. */
     int getPeerVersion() {
         return peerVersion;
+    }
+
+    ShardId getPeerShard() {
+        return peerShard;
     }
 
     void sendGreeting() {
@@ -76,9 +88,10 @@ final class PeerHandshake {
     private NodeId validateGreeting(ByteReader greeting) {
         NodeId peer = NodeId.readFrom(greeting);
         String peerSettings = greeting.readString();
-        if (!peerSettings.equals(identity.clusterSettings())) {
+        Matcher settings = SETTINGS.matcher(peerSettings);
+        if (!settings.matches() || !settings.group(1).equals(identity.clusterSettings())) {
             throw new MalformedDataException("cluster settings differ: %s has [%s], %s has [%s]"
-                    .formatted(peer, peerSettings, identity.self(), identity.clusterSettings()));
+                    .formatted(peer, peerSettings, identity.self(), formatSettings()));
         }
         if (peer.equals(identity.self()) || (dialedPeer != null && !dialedPeer.equals(peer))) {
             throw new MalformedDataException("unexpected peer: name=%s, dialed_name=%s".formatted(peer, dialedPeer));
@@ -92,7 +105,29 @@ final class PeerHandshake {
                     "the peer must be upgraded: name=%s, supported_version=%d, cluster_version=%d"
                             .formatted(peer, peerVersion, activeVersion));
         }
+        int peerShardCount = Integer.parseInt(settings.group(2));
+        if (peerVersion >= ClusterVersion.V2) {
+            peerShard = readShard(greeting, peerShardCount);
+        } else if (peerShardCount != identity.shardCount()) {
+            throw new MalformedDataException(
+                    "shard_count must be equal until the peer is upgraded: %s has shard_count=%d, %s has shard_count=%d"
+                            .formatted(peer, peerShardCount, identity.self(), identity.shardCount()));
+        }
         return peer;
+    }
+
+    private static ShardId readShard(ByteReader greeting, int shardCount) {
+        int shardIndex = greeting.readByte();
+        if (shardIndex >= shardCount) {
+            throw new MalformedDataException("shard_index must be below shard_count: shard_index=%d, shard_count=%d"
+                    .formatted(shardIndex, shardCount));
+        }
+        return new ShardId(shardIndex, shardCount);
+    }
+
+    /** Releases 0.1.0 and 0.1.1 require this text to equal their own. */
+    private String formatSettings() {
+        return identity.clusterSettings() + SHARD_COUNT_PREFIX + identity.shardCount();
     }
 
     private byte[] computeProof(boolean isDialer, byte[] proverGreeting, byte[] verifierGreeting) {

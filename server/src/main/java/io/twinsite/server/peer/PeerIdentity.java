@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record PeerIdentity(
         NodeId self,
         String clusterSettings,
+        int shardCount,
         ClusterVersion clusterVersion,
         byte[] secret,
         @Nullable SslContext serverTls,
@@ -27,8 +28,8 @@ public record PeerIdentity(
         TlsFiles tls = config.tls();
         return new PeerIdentity(
                 ClusterMembers.toNodeId(config.name()),
-                "cluster_id=%s partition_count=%d shard_count=%d"
-                        .formatted(config.clusterId(), config.partitionCount(), config.shardCount()),
+                "cluster_id=%s partition_count=%d".formatted(config.clusterId(), config.partitionCount()),
+                config.shardCount(),
                 clusterVersion,
                 credentials.peerSecret().getBytes(StandardCharsets.UTF_8),
                 tls == null

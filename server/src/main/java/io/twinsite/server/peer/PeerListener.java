@@ -9,7 +9,7 @@ public interface PeerListener {
     void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length);
 
     /** Signals that frames can now be sent to {@code peer}. */
-    default void onConnected(NodeId peer) {}
+    default void onConnected(NodeId peer, int peerShardCount) {}
 
     /** Signals that the connection to {@code peer} closed; frames in flight may be lost. */
     void onDisconnected(NodeId peer);

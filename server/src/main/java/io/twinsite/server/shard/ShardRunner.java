@@ -56,7 +56,7 @@ public final class ShardRunner implements PeerListener {
         this.failureHandler = failureHandler;
         eventLoop = (SingleThreadEventLoop) Sockets.createEventLoop("shard-" + shardIndex);
         turns = new TurnScheduler(eventLoop, this::flushShard);
-        lane = new PeerChannel(1 + shardIndex, eventLoop, identity, members, this);
+        lane = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
         shard = shardFactory.apply(lane::sendFrame);
         latencies = new ShardLatencies(shard.getReplicator().getStreamLatency());
         largeWrites = new LargeWriteQueue(new LargeWriteHost(), shardCount);
@@ -126,7 +126,7 @@ public final class ShardRunner implements PeerListener {
     public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
         scheduleFlush();
         try {
-            shard.receiveFrame(connection.getPeer(), kind, buffer, length);
+            shard.receiveFrame(connection.getPeer(), connection.getPeerShard(), kind, buffer, length);
         } catch (MalformedDataException e) {
             // The sender is at fault, so only its connection closes.
             throw e;
@@ -136,8 +136,8 @@ public final class ShardRunner implements PeerListener {
     }
 
     @Override
-    public void onConnected(NodeId peer) {
-        deliverInput(() -> shard.onPeerConnected(peer));
+    public void onConnected(NodeId peer, int peerShardCount) {
+        deliverInput(() -> shard.onPeerConnected(peer, peerShardCount));
     }
 
     @Override

@@ -87,8 +87,8 @@ final class ClusterRpcTest {
     }
 
     private ClusterRpc startNode(NodeId node) {
-        var identity =
-                new PeerIdentity(node, "settings", ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
+        var identity = new PeerIdentity(
+                node, "settings", 1, ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
         var rpc = new ClusterRpc(createEventLoop(), identity, members);
         var address = (InetSocketAddress) new ServerBootstrap()
                 .group(createEventLoop())

@@ -50,8 +50,8 @@ final class PeerConnectionTest implements PeerListener {
     public void onDisconnected(NodeId peer) {}
 
     private PeerConnection startConnection(EmbeddedChannel channel, NodeId self, NodeId dialedPeer) {
-        var identity = new PeerIdentity(self, "settings", ClusterVersion.createLatest(), new byte[] {1}, null, null);
-        var connection = new PeerConnection(channel, identity, dialedPeer, this, new RefusalLog(), _ -> {});
+        var identity = new PeerIdentity(self, "settings", 1, ClusterVersion.createLatest(), new byte[] {1}, null, null);
+        var connection = new PeerConnection(channel, identity, 0, dialedPeer, this, new RefusalLog(), _ -> {});
         connection.startHandshake();
         return connection;
     }

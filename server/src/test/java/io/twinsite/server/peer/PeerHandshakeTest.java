@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.shard.NodeId;
 import java.util.ArrayDeque;
@@ -18,19 +19,21 @@ final class PeerHandshakeTest {
     private final Queue<byte[]> toAcceptor = new ArrayDeque<>();
     private final Queue<byte[]> toDialer = new ArrayDeque<>();
     private final PeerHandshake dialer =
-            new PeerHandshake(createIdentity(DIALER, "shard_count=2", "secret"), ACCEPTOR, toAcceptor::add);
+            new PeerHandshake(createIdentity(DIALER, "partition_count=2", "secret"), 1, ACCEPTOR, toAcceptor::add);
 
     @Test
     void authenticatesBothSides() {
-        PeerHandshake acceptor = exchangeGreetings("shard_count=2", "secret");
+        PeerHandshake acceptor = exchangeGreetings("partition_count=2", "secret");
 
         assertThat(acceptor.receiveMessage(toAcceptor.remove())).isEqualTo(DIALER);
         assertThat(dialer.receiveMessage(toDialer.remove())).isEqualTo(ACCEPTOR);
+        assertThat(acceptor.getPeerShard()).isEqualTo(new ShardId(1, 2));
+        assertThat(dialer.getPeerShard()).isEqualTo(new ShardId(3, 4));
     }
 
     @Test
     void sendsNoProofToDialerWithAnotherSecret() {
-        PeerHandshake acceptor = exchangeGreetings("shard_count=2", "another secret");
+        PeerHandshake acceptor = exchangeGreetings("partition_count=2", "another secret");
 
         assertThatThrownBy(() -> acceptor.receiveMessage(toAcceptor.remove())).hasMessageContaining("peer_secret");
         assertThat(toDialer).isEmpty();
@@ -38,17 +41,17 @@ final class PeerHandshakeTest {
 
     @Test
     void namesDifferingSettingsOnBothSides() {
-        PeerHandshake acceptor = exchangeGreetings("shard_count=4", "secret");
+        PeerHandshake acceptor = exchangeGreetings("partition_count=4", "secret");
 
         assertThatThrownBy(() -> acceptor.receiveMessage(toAcceptor.remove()))
-                .hasMessageContainingAll("shard_count=2", "shard_count=4");
+                .hasMessageContainingAll("partition_count=2", "partition_count=4");
         assertThatThrownBy(() -> dialer.receiveMessage(toDialer.remove()))
-                .hasMessageContainingAll("shard_count=2", "shard_count=4");
+                .hasMessageContainingAll("partition_count=2", "partition_count=4");
     }
 
     private PeerHandshake exchangeGreetings(String acceptorSettings, String acceptorSecret) {
         var acceptor =
-                new PeerHandshake(createIdentity(ACCEPTOR, acceptorSettings, acceptorSecret), null, toDialer::add);
+                new PeerHandshake(createIdentity(ACCEPTOR, acceptorSettings, acceptorSecret), 3, null, toDialer::add);
         dialer.sendGreeting();
         acceptor.sendGreeting();
         assertThat(acceptor.receiveMessage(toAcceptor.remove())).isNull();
@@ -57,6 +60,13 @@ final class PeerHandshakeTest {
     }
 
     private static PeerIdentity createIdentity(NodeId node, String settings, String secret) {
-        return new PeerIdentity(node, settings, ClusterVersion.createLatest(), secret.getBytes(UTF_8), null, null);
+        return new PeerIdentity(
+                node,
+                settings,
+                node.equals(DIALER) ? 2 : 4,
+                ClusterVersion.createLatest(),
+                secret.getBytes(UTF_8),
+                null,
+                null);
     }
 }

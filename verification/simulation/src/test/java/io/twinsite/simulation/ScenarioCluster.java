@@ -22,6 +22,7 @@ import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.wal.WalOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -51,7 +52,7 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
                 new ClusterSettings(
                         3,
                         PARTITION_COUNT,
-                        1,
+                        List.of(1),
                         Duration.ofNanos(1),
                         new WalOptions(1, 64 << 10, 4),
                         EngineOptions.createDefault(PARTITION_COUNT, 1)

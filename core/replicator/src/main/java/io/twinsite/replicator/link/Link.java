@@ -2,6 +2,7 @@ package io.twinsite.replicator.link;
 
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
+import io.twinsite.replicator.api.LinkAddress;
 import io.twinsite.replicator.api.ReplicatorStatus.LinkStatus;
 import io.twinsite.replicator.wire.FrameHeader;
 import io.twinsite.replicator.wire.Message;
@@ -10,7 +11,7 @@ import io.twinsite.replicator.wire.SectionCompressor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Numbers the frames between this shard and one remote node.
+ * Numbers the frames between this shard and one remote shard.
  *
  * <p>Streams see a channel that delivers messages once and in order, or else is reset at both ends. Nothing is sent
  * again on a timeout: a loss shows as a gap in the frame numbers, at the latest with the next heartbeat, and the streams
@@ -35,7 +36,7 @@ public final class Link {
         STALE
     }
 
-    private final int remoteNode;
+    private final int remoteAddress;
     private final int bootId;
     private final NodeClock clock;
     private final PayloadEncoder payload;
@@ -60,16 +61,16 @@ public final class Link {
     private long lastPingNanos;
     private long lastRateSampleNanos;
 
-    public Link(Site localSite, int remoteNode, int bootId, NodeClock clock) {
-        this.remoteNode = remoteNode;
+    public Link(Site localSite, int remoteAddress, int bootId, NodeClock clock) {
+        this.remoteAddress = remoteAddress;
         this.bootId = bootId;
         this.clock = clock;
         this.payload = new PayloadEncoder(localSite);
         this.lastRateSampleNanos = clock.getMonotonicNanos();
     }
 
-    public int getRemoteNode() {
-        return remoteNode;
+    public int getRemoteAddress() {
+        return remoteAddress;
     }
 
     /** Registers an outbound stream. A link sends heartbeats while it has one. */
@@ -171,7 +172,7 @@ public final class Link {
         appendedCount += mutationCount;
     }
 
-    /** Returns the rate at which the remote node's streams to this shard grow, or 0 if it has gone silent. */
+    /** Returns the rate at which the remote shard's streams to this shard grow, or 0 if it has gone silent. */
     public int getRemoteMutationsPerSecond(long nowNanos) {
         return nowNanos - lastPingNanos > STALL_TIMEOUT_NANOS ? 0 : remoteMutationsPerSecond;
     }
@@ -206,7 +207,7 @@ public final class Link {
 
     public LinkStatus getStatus() {
         return new LinkStatus(
-                remoteNode,
+                LinkAddress.getNodeNumber(remoteAddress),
                 outboundStreamCount > 0,
                 isStalled(clock.getMonotonicNanos()),
                 TimeUnit.NANOSECONDS.toMicros(roundTripNanos),

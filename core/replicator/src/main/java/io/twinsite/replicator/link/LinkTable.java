@@ -12,7 +12,7 @@ public final class LinkTable {
     private final Site localSite;
     private final int bootId;
     private final NodeClock clock;
-    private final Map<Integer, Link> linksByNode = new HashMap<>();
+    private final Map<Integer, Link> linksByAddress = new HashMap<>();
     private final List<Link> links = new ArrayList<>();
 
     public LinkTable(Site localSite, int bootId, NodeClock clock) {
@@ -21,11 +21,11 @@ public final class LinkTable {
         this.clock = clock;
     }
 
-    public Link getLink(int remoteNode) {
-        Link link = linksByNode.get(remoteNode);
+    public Link getLink(int remoteAddress) {
+        Link link = linksByAddress.get(remoteAddress);
         if (link == null) {
-            link = new Link(localSite, remoteNode, bootId, clock);
-            linksByNode.put(remoteNode, link);
+            link = new Link(localSite, remoteAddress, bootId, clock);
+            linksByAddress.put(remoteAddress, link);
             links.add(link);
         }
         return link;

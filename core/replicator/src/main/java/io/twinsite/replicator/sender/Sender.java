@@ -39,7 +39,7 @@ public final class Sender {
     private final BandwidthLimiter limiter = new BandwidthLimiter();
     private final @Nullable StreamSender[] streams;
     private final BitSet activePartitions = new BitSet();
-    private final Map<Integer, SendQueue> queuesByNode = new HashMap<>();
+    private final Map<Integer, SendQueue> queuesByAddress = new HashMap<>();
     private long nextIdleSweepNanos;
     private long lastTickNanos;
 
@@ -220,7 +220,7 @@ public final class Sender {
     }
 
     private SendQueue getQueue(Link link) {
-        return queuesByNode.computeIfAbsent(link.getRemoteNode(), _ -> new SendQueue(link));
+        return queuesByAddress.computeIfAbsent(link.getRemoteAddress(), _ -> new SendQueue(link));
     }
 
     private Stream<StreamSender> listStreams() {

@@ -26,7 +26,7 @@ final class StreamSender {
     /** The latest acknowledgement that arrived while the source was still verifying the target's position. */
     private Message.@Nullable Acknowledgement earlyAcknowledgement;
 
-    private int remoteNode;
+    private int remoteAddress;
     private long retryNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private long checkpoint;
@@ -60,9 +60,9 @@ final class StreamSender {
     /** Closes a session that {@code remoteLeader} makes useless, and returns whether to open one now. */
     boolean prepareSession(int remoteLeader, long nowNanos) {
         // An unknown leader is no reason to leave a session that may still work.
-        if (remoteLeader != 0 && remoteLeader != remoteNode) {
+        if (remoteLeader != 0 && remoteLeader != remoteAddress) {
             closeSession();
-            remoteNode = remoteLeader;
+            remoteAddress = remoteLeader;
             retryNanos = nowNanos;
         } else if (session != null && session.isObsolete()) {
             closeSession();

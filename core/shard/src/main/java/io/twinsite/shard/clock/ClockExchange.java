@@ -6,8 +6,8 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.PeerShards;
 import io.twinsite.shard.ShardEnvironment;
-import io.twinsite.shard.ShardTransport;
 import io.twinsite.shard.routing.LeaderAnnouncer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,19 +25,24 @@ public final class ClockExchange {
     private final SiteClock siteClock;
     private final LeaderAnnouncer announcer;
     private final NodeClock clock;
-    private final ShardTransport transport;
+    private final PeerShards peerShards;
     private final ClusterVersion clusterVersion;
     private List<NodeId> peers = List.of();
     private long wallOffsetNanos;
     private long sentRunningOffsetNanos;
     private long nextRepeatNanos;
 
-    public ClockExchange(NodeId self, SiteClock siteClock, LeaderAnnouncer announcer, ShardEnvironment environment) {
+    public ClockExchange(
+            NodeId self,
+            SiteClock siteClock,
+            LeaderAnnouncer announcer,
+            PeerShards peerShards,
+            ShardEnvironment environment) {
         this.self = self;
         this.siteClock = siteClock;
         this.announcer = announcer;
         this.clock = environment.clock();
-        this.transport = environment.transport();
+        this.peerShards = peerShards;
         this.clusterVersion = environment.clusterVersion();
         this.wallOffsetNanos = siteClock.getWallOffsetNanos();
         this.nextRepeatNanos = clock.getMonotonicNanos();
@@ -56,7 +61,7 @@ public final class ClockExchange {
         if (peer.site() == self.site() && canSend()) {
             var writer = new ByteWriter();
             writer.writeLong(siteClock.getNanos());
-            transport.sendFrame(peer, FrameKind.RUNNING_TIME, writer.toByteArray());
+            peerShards.sendToNode(peer, FrameKind.RUNNING_TIME, writer.toByteArray());
         }
     }
 

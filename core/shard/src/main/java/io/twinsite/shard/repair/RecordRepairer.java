@@ -10,6 +10,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.PeerShards;
 import io.twinsite.shard.ShardEnvironment;
 import io.twinsite.shard.repair.RepairMessage.ContentReply;
 import io.twinsite.shard.repair.RepairMessage.ContentRequest;
@@ -41,6 +42,7 @@ public final class RecordRepairer {
     private final NodeId self;
     private final ShardEnvironment environment;
     private final NodeClock clock;
+    private final PeerShards peerShards;
     private final MultiRaft raft;
     private final TreeMap<Integer, ReplicaRecords> recordsByPartition = new TreeMap<>();
     private final Map<RecordId, CopySearch> searches = new LinkedHashMap<>();
@@ -58,10 +60,11 @@ public final class RecordRepairer {
 
     private record RecordId(int partition, long position) {}
 
-    public RecordRepairer(NodeId self, ShardEnvironment environment, MultiRaft raft) {
+    public RecordRepairer(NodeId self, ShardEnvironment environment, PeerShards peerShards, MultiRaft raft) {
         this.self = self;
         this.environment = environment;
         this.clock = environment.clock();
+        this.peerShards = peerShards;
         this.raft = raft;
     }
 
@@ -276,6 +279,6 @@ public final class RecordRepairer {
     }
 
     private void sendMessage(NodeId target, RepairMessage message) {
-        environment.transport().sendFrame(target, FrameKind.RECORD_REPAIR, message.encode());
+        peerShards.sendToPartition(target, message.partition(), FrameKind.RECORD_REPAIR, message.encode());
     }
 }

@@ -3,6 +3,7 @@ package io.twinsite.shard.routing;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.ShardId;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -34,6 +35,13 @@ public record Announcement(long wallMillis, SortedMap<Integer, Long> termsByPart
             termsByPartition.put(partition, reader.readVarLong());
         }
         return new Announcement(wallMillis, termsByPartition, epochs);
+    }
+
+    /** Drops the partitions of other shards, whose claims age by those shards' running times. */
+    public Announcement retainPartitions(ShardId shard) {
+        var retainedTerms = new TreeMap<>(termsByPartition);
+        retainedTerms.keySet().removeIf(partition -> !shard.ownsPartition(partition));
+        return new Announcement(wallMillis, retainedTerms, epochs);
     }
 
     public byte[] encode() {

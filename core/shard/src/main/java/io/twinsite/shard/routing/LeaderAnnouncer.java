@@ -4,7 +4,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
-import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.PeerShards;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +29,7 @@ public final class LeaderAnnouncer {
 
     private final NodeId self;
     private final NodeClock clock;
-    private final ShardTransport transport;
+    private final PeerShards peerShards;
     private final LeaderDirectory directory;
     private final ClusterVersion clusterVersion;
     private final Set<NodeId> contactedLocalNodes = new HashSet<>();
@@ -47,12 +47,12 @@ public final class LeaderAnnouncer {
     public LeaderAnnouncer(
             NodeId self,
             NodeClock clock,
-            ShardTransport transport,
+            PeerShards peerShards,
             LeaderDirectory directory,
             ClusterVersion clusterVersion) {
         this.self = self;
         this.clock = clock;
-        this.transport = transport;
+        this.peerShards = peerShards;
         this.directory = directory;
         this.clusterVersion = clusterVersion;
         this.nextRenewalNanos = clock.getMonotonicNanos();
@@ -96,7 +96,7 @@ public final class LeaderAnnouncer {
     }
 
     public void sendAnnouncement(NodeId peer) {
-        transport.sendFrame(
+        peerShards.sendToNode(
                 peer, FrameKind.ANNOUNCEMENT, createAnnouncement(peer).encode());
     }
 

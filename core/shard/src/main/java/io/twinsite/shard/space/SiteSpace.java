@@ -3,7 +3,7 @@ package io.twinsite.shard.space;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
-import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.PeerShards;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +22,7 @@ public final class SiteSpace {
 
     private final NodeId self;
     private final NodeClock clock;
-    private final ShardTransport transport;
+    private final PeerShards peerShards;
     private final Map<Integer, ReceivedReport> reportsByNode = new TreeMap<>();
     private List<NodeId> peers = List.of();
     private SpaceReport localReport = new SpaceReport(SpaceLevel.AVAILABLE, 0);
@@ -30,10 +30,10 @@ public final class SiteSpace {
     private long largerSinceNanos;
     private boolean hasFullNode;
 
-    public SiteSpace(NodeId self, NodeClock clock, ShardTransport transport) {
+    public SiteSpace(NodeId self, NodeClock clock, PeerShards peerShards) {
         this.self = self;
         this.clock = clock;
-        this.transport = transport;
+        this.peerShards = peerShards;
         this.nextReportNanos = clock.getMonotonicNanos();
     }
 
@@ -61,7 +61,7 @@ public final class SiteSpace {
         if (nowNanos - nextReportNanos >= 0) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             byte[] frame = localReport.encode();
-            peers.forEach(peer -> transport.sendFrame(peer, FrameKind.SPACE_REPORT, frame));
+            peers.forEach(peer -> peerShards.sendToNode(peer, FrameKind.SPACE_REPORT, frame));
         }
     }
 

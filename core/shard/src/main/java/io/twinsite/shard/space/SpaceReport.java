@@ -6,9 +6,9 @@ import io.twinsite.model.MalformedDataException;
 import java.util.List;
 
 /**
- * The state of a node's disk, which each shard sends to the same shard of its site's other nodes.
+ * The state of a node's disk, which each shard sends to its site's other nodes.
  *
- * @param bytesPerReplica the size of the node's engine, divided by the number of the shard's replicas
+ * @param bytesPerReplica the size of the node's engine, divided by the number of its replicas
  */
 public record SpaceReport(SpaceLevel level, long bytesPerReplica) {
     private static final int FORMAT_VERSION = 1;

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.PeerShards;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,8 +18,12 @@ final class LeaderAnnouncerTest implements NodeClock {
     private static final NodeId PEER = new NodeId(Site.EAST, 2);
 
     private final LeaderDirectory directory = new LeaderDirectory(Site.EAST, 1);
-    private final LeaderAnnouncer announcer =
-            new LeaderAnnouncer(SELF, this, (_, _, _, _) -> {}, directory, new ClusterVersion(ClusterVersion.V1));
+    private final LeaderAnnouncer announcer = new LeaderAnnouncer(
+            SELF,
+            this,
+            new PeerShards(ShardId.SINGLE, (_, _, _, _, _) -> {}),
+            directory,
+            new ClusterVersion(ClusterVersion.V1));
     private long nowNanos;
 
     @Override

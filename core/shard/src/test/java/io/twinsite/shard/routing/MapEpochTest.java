@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.PeerShards;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -175,7 +177,10 @@ final class MapEpochTest implements NodeClock {
         var announcer = new LeaderAnnouncer(
                 node,
                 this,
-                (receiver, _, buffer, length) -> deliverFrame(node, receiver, Arrays.copyOf(buffer, length)),
+                new PeerShards(
+                        ShardId.SINGLE,
+                        (receiver, _, _, buffer, length) ->
+                                deliverFrame(node, receiver, Arrays.copyOf(buffer, length))),
                 directory,
                 clusterVersion);
         announcer.setMembers(MEMBERS);

@@ -17,7 +17,7 @@ import java.util.Arrays;
 class PeerFuzzTest {
     private static final int MAX_PAYLOAD_BYTES = 1024;
     private static final PeerIdentity IDENTITY = new PeerIdentity(
-            new NodeId(Site.EAST, 1), "", ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
+            new NodeId(Site.EAST, 1), "", 1, ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
 
     @FuzzTest
     void authenticatesNoPeerWithoutTheSecret(FuzzedDataProvider data) {
@@ -26,7 +26,7 @@ class PeerFuzzTest {
         if (!input.isReadable(Preamble.SIZE_BYTES)) {
             return;
         }
-        var handshake = new PeerHandshake(IDENTITY, null, _ -> {});
+        var handshake = new PeerHandshake(IDENTITY, 0, null, _ -> {});
         var decoder = new FrameDecoder(
                 MAX_PAYLOAD_BYTES,
                 (_, buffer, length) -> assertNull(handshake.receiveMessage(Arrays.copyOf(buffer, length))));

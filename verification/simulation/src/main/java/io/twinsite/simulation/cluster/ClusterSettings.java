@@ -15,12 +15,13 @@ import java.util.List;
  * One run's configuration. Buffers and thresholds are mostly tiny, so that a short run reaches the code for log
  * compaction, snapshots, fragmentation, elision, discarding and overload.
  *
+ * @param shardCounts the values from which each boot of a node draws its shard count
  * @param wallClockResolution a coarse value makes the two sites issue equal timestamps
  */
 public record ClusterSettings(
         int nodesPerSite,
         int partitionCount,
-        int shardCount,
+        List<Integer> shardCounts,
         Duration wallClockResolution,
         WalOptions wal,
         EngineOptions engine,
@@ -39,7 +40,7 @@ public record ClusterSettings(
         return new ClusterSettings(
                 nodeCount,
                 partitionCount,
-                shardCount,
+                scheduler.drawBoolean(0.3) ? List.of(1, 2, 3, 4) : List.of(shardCount),
                 scheduler.pickElement(List.of(Duration.ofNanos(1), Duration.ofMillis(250))),
                 new WalOptions(shardCount, 64 << 10, scheduler.pickElement(List.of(2, 4, 32))),
                 EngineOptions.createDefault(partitionCount, shardCount)
@@ -62,7 +63,15 @@ public record ClusterSettings(
         return store.backlogBudgetBytes() < StoreSettings.DEFAULTS.backlogBudgetBytes();
     }
 
-    ShardSettings toShardSettings(NodeId nodeId) {
+    int drawShardCount(Scheduler scheduler) {
+        return shardCounts.size() == 1 ? shardCounts.getFirst() : scheduler.pickElement(shardCounts);
+    }
+
+    WalOptions toWalOptions(int shardCount) {
+        return new WalOptions(shardCount, wal.segmentBytes(), wal.retainedSegmentCount());
+    }
+
+    ShardSettings toShardSettings(NodeId nodeId, int shardCount) {
         long maxWalBytes = 2L * wal.segmentBytes() * wal.retainedSegmentCount();
         return new ShardSettings(nodeId, partitionCount, shardCount, maxWalBytes, raft, store, replicator);
     }

@@ -2,6 +2,7 @@ package io.twinsite.simulation.cluster;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.shard.Shard;
@@ -42,6 +43,7 @@ public final class NodeProcess {
     private final List<Runnable> pausedSteps = new ArrayList<>();
     private final boolean[] isFlushScheduled;
     private final long startNanos;
+    private final int shardCount;
     private boolean isSyncing;
     private boolean isSyncSlow;
     private boolean isPaused;
@@ -53,15 +55,17 @@ public final class NodeProcess {
         this.node = node;
         this.startNanos = scheduler.getNowNanos();
         var settings = cluster.getSettings();
+        shardCount = settings.drawShardCount(scheduler);
         node.getDisks().walDisk().setFreeBytes(node.getVolume()::getUsableBytes);
         node.getDisks().engine().setFreeBytes(node.getVolume()::getUsableBytes);
         diskMonitor = new DiskMonitor(node.getVolume(), SimulatedVolume.RESERVE);
-        wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.wal());
+        wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.toWalOptions(shardCount));
         engineEnvironment = new MemoryEnvironment(scheduler, node.getDisks().engine());
-        engine = new LogStructuredEngine(engineEnvironment, settings.engine(), settings.engineSegmentBytes());
+        engine = new LogStructuredEngine(
+                engineEnvironment, settings.engine().withShardCount(shardCount), settings.engineSegmentBytes());
         dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
         leaders = new LeaderDirectory(node.getId().site(), settings.partitionCount());
-        isFlushScheduled = new boolean[settings.shardCount()];
+        isFlushScheduled = new boolean[shardCount];
         var clock = new SimulatedClock(
                 scheduler,
                 node,
@@ -70,7 +74,7 @@ public final class NodeProcess {
                         scheduler.getRandom().nextLong(Duration.ofDays(1).toNanos())),
                 startNanos);
         try {
-            while (shards.size() < settings.shardCount()) {
+            while (shards.size() < shardCount) {
                 shards.add(openShard(shards.size(), clock));
             }
         } catch (StorageException failure) {
@@ -85,6 +89,10 @@ public final class NodeProcess {
 
     public long getStartNanos() {
         return startNanos;
+    }
+
+    public int getShardCount() {
+        return shardCount;
     }
 
     public boolean isClosed() {
@@ -155,8 +163,8 @@ public final class NodeProcess {
     }
 
     private Shard openShard(int shardIndex, NodeClock clock) {
-        ShardTransport transport = (target, kind, buffer, length) ->
-                cluster.sendFrame(node, target, shardIndex, kind, Arrays.copyOf(buffer, length));
+        ShardTransport transport = (target, targetIndex, kind, buffer, length) -> cluster.sendFrame(
+                node, new ShardId(shardIndex, shardCount), target, targetIndex, kind, Arrays.copyOf(buffer, length));
         var environment = new ShardEnvironment(
                 clock,
                 scheduler.getRandom().split(),
@@ -166,7 +174,7 @@ public final class NodeProcess {
                 transport,
                 leaders,
                 ClusterVersion.createLatest());
-        var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId()), environment);
+        var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId(), shardCount), environment);
         shard.openReplicas(cluster.getInitialMemberships());
         shard.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());
         return shard;

@@ -1,6 +1,7 @@
 package io.twinsite.simulation.cluster;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
 import io.twinsite.raft.GroupStatus;
@@ -127,7 +128,7 @@ public final class SimulatedCluster {
     }
 
     void observeShard(SimulatedNode node, NodeProcess process, Shard shard) {
-        for (int index = shard.getIndex(); index < settings.partitionCount(); index += settings.shardCount()) {
+        for (int index = shard.getIndex(); index < settings.partitionCount(); index += process.getShardCount()) {
             var partition = shard.findPartition(index);
             if (partition != null && observedIndexes.getOrDefault(partition, 0L) != partition.getAppliedIndex()) {
                 observedIndexes.put(partition, partition.getAppliedIndex());
@@ -137,12 +138,15 @@ public final class SimulatedCluster {
     }
 
     // A delayed frame reaches whichever process runs when it arrives, also a later boot.
-    void sendFrame(SimulatedNode sender, NodeId target, int shardIndex, FrameKind kind, byte[] frame) {
+    void sendFrame(
+            SimulatedNode sender, ShardId senderShard, NodeId target, int shardIndex, FrameKind kind, byte[] frame) {
         scheduler.traceOutput(Arrays.hashCode(frame));
-        sendToProcess(
-                sender,
-                getNode(target),
-                process -> process.deliverInput(shardIndex, shard -> deliverFrame(shard, sender.getId(), kind, frame)));
+        sendToProcess(sender, getNode(target), process -> {
+            if (shardIndex < process.getShardCount()) {
+                process.deliverInput(
+                        shardIndex, shard -> deliverFrame(shard, sender.getId(), senderShard, kind, frame));
+            }
+        });
     }
 
     /** Sends {@code notification} through the network to every shard of every other node. */
@@ -164,9 +168,9 @@ public final class SimulatedCluster {
     }
 
     // As in the server, the buffer is longer than the frame, and is overwritten afterwards.
-    private static void deliverFrame(Shard shard, NodeId sender, FrameKind kind, byte[] frame) {
+    private static void deliverFrame(Shard shard, NodeId sender, ShardId senderShard, FrameKind kind, byte[] frame) {
         byte[] buffer = Arrays.copyOf(frame, frame.length + 1);
-        shard.receiveFrame(sender, kind, buffer, frame.length);
+        shard.receiveFrame(sender, senderShard, kind, buffer, frame.length);
         Arrays.fill(buffer, (byte) -1);
     }
 }

@@ -132,7 +132,8 @@ public final class SimulatedNode {
         }
         try {
             process = new NodeProcess(cluster, this);
-            cluster.notifyPeers(this, shard -> shard.onPeerConnected(id));
+            int shardCount = process.getShardCount();
+            cluster.notifyPeers(this, shard -> shard.onPeerConnected(id, shardCount));
         } catch (StorageException failure) {
             // A restored disk or a series of crashes can use up the space that is kept for a start.
             hadDiskFault |= DiskFull.isCauseOf(failure);
