@@ -30,7 +30,7 @@ public final class BenchCommand implements Subcommand {
             names = "--scenario",
             paramLabel = "NAME",
             description = {
-                "standard (default) or import-echo, overload, lock-queue;",
+                "standard (default) or import-echo, overload, surge, lock-queue, node-fault;",
                 "or, on a disposable cluster from `up`: locks, ties, clock-steps, tombstones, replay,",
                 "catch-up, outage, disk-budget, faults."
             })

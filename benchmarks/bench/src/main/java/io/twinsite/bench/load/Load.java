@@ -52,9 +52,14 @@ public final class Load {
         return acknowledgedCount.sum();
     }
 
+    /** Returns the time since the end of the warm-up, which is negative before it. */
+    public Duration getMeasuredTime() {
+        return Duration.ofNanos(System.nanoTime() - getMeasurementStartNanos());
+    }
+
     /** Blocks until {@code duration} has passed since the end of the warm-up. */
     public void waitUntilMeasured(Duration duration) {
-        Polling.sleep(duration.plusNanos(getMeasurementStartNanos() - System.nanoTime()));
+        Polling.sleep(duration.minus(getMeasuredTime()));
     }
 
     /** Stops sending, waits for the outstanding responses, and releases the locks. */
@@ -98,6 +103,6 @@ public final class Load {
     }
 
     LoadMetrics createMetrics() {
-        return new LoadMetrics(getMeasurementStartNanos(), shape.distantSite, acknowledgedCount);
+        return new LoadMetrics(getMeasurementStartNanos(), shape.window, shape.distantSite, acknowledgedCount);
     }
 }

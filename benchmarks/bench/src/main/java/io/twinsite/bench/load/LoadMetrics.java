@@ -7,9 +7,9 @@ import io.twinsite.bench.history.Operation;
 import io.twinsite.bench.report.Distribution;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.report.ServerUsage;
-import io.twinsite.bench.report.ServiceLevel;
 import io.twinsite.bench.report.WindowReport;
 import io.twinsite.model.Site;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's measurements. An operation belongs to the window in which it was scheduled. */
 final class LoadMetrics {
-    private static final long WINDOW_NANOS = ServiceLevel.WINDOW.toNanos();
 
     private final long startNanos;
+    private final long windowNanos;
     private final @Nullable Site distantSite;
     private final LongAdder totalAcknowledgedCount;
     private final Window warmup = new Window();
@@ -28,9 +28,10 @@ final class LoadMetrics {
     private final Histogram lockDelay = Distribution.createHistogram();
 
     /** Operations that are scheduled before {@code startNanos} are the warm-up. */
-    LoadMetrics(long startNanos, @Nullable Site distantSite, LongAdder totalAcknowledgedCount) {
+    LoadMetrics(long startNanos, Duration window, @Nullable Site distantSite, LongAdder totalAcknowledgedCount) {
         this.totalAcknowledgedCount = totalAcknowledgedCount;
         this.startNanos = startNanos;
+        this.windowNanos = window.toNanos();
         this.distantSite = distantSite;
     }
 
@@ -74,7 +75,7 @@ final class LoadMetrics {
         return LoadReport.of(
                 (double) Math.max(1, endNanos - startNanos) / SECONDS.toNanos(1),
                 windows.stream()
-                        .limit(Math.ceilDiv(endNanos - startNanos, WINDOW_NANOS))
+                        .limit(Math.ceilDiv(endNanos - startNanos, windowNanos))
                         .map(Window::createReport)
                         .toList(),
                 Distribution.of(lockDelay),
@@ -85,7 +86,7 @@ final class LoadMetrics {
         if (scheduledNanos < startNanos) {
             return warmup;
         }
-        int index = (int) ((scheduledNanos - startNanos) / WINDOW_NANOS);
+        int index = (int) ((scheduledNanos - startNanos) / windowNanos);
         while (windows.size() <= index) {
             windows.add(new Window());
         }

@@ -4,6 +4,7 @@ import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.twinsite.bench.report.ServiceLevel;
 import io.twinsite.bench.workload.Mix;
 import io.twinsite.model.Site;
 import java.time.Duration;
@@ -20,6 +21,10 @@ public final class LoadShape {
     Mix mix = Mix.STANDARD;
     Duration warmup = Duration.ZERO;
     private long rampNanos;
+    Duration window = ServiceLevel.WINDOW;
+    private Duration surgeStart = Duration.ZERO;
+    private long surgeNanos;
+    private double surgeFactor = 1;
     List<Site> sites = List.of(EAST, WEST);
 
     @Nullable
@@ -62,6 +67,20 @@ public final class LoadShape {
         return this;
     }
 
+    /** Sets the length of the report's windows. */
+    public LoadShape setWindow(Duration window) {
+        this.window = window;
+        return this;
+    }
+
+    /** Multiplies an open loop's rate by {@code factor} for {@code duration}, from {@code start} after the warm-up. */
+    public LoadShape setSurge(Duration start, Duration duration, double factor) {
+        this.surgeStart = start;
+        this.surgeNanos = duration.toNanos();
+        this.surgeFactor = factor;
+        return this;
+    }
+
     public LoadShape setOnlySite(Site site) {
         this.sites = List.of(site);
         return this;
@@ -88,10 +107,13 @@ public final class LoadShape {
     long computeSendOffsetNanos(long writeIndex) {
         double fullRateNanos = writeIndex / ratePerSite * SECONDS.toNanos(1);
         double rampDelayNanos = rampNanos / 2.0;
-        return (long)
-                (fullRateNanos < rampDelayNanos
-                        ? Math.sqrt(2 * fullRateNanos * rampNanos)
-                        : fullRateNanos + rampDelayNanos);
+        if (fullRateNanos < rampDelayNanos) {
+            return (long) Math.sqrt(2 * fullRateNanos * rampNanos);
+        }
+        double steadyOffsetNanos = fullRateNanos + rampDelayNanos;
+        double compressedNanos =
+                Math.clamp(steadyOffsetNanos - warmup.toNanos() - surgeStart.toNanos(), 0, surgeNanos * surgeFactor);
+        return (long) (steadyOffsetNanos - compressedNanos + compressedNanos / surgeFactor);
     }
 
     boolean isClosedLoop() {

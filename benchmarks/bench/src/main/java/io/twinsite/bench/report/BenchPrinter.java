@@ -14,9 +14,18 @@ public final class BenchPrinter {
 
     public static void printReport(BenchReport report) {
         if (!report.load().windows().isEmpty()) {
-            printWindows(report.load());
+            Timeline timeline = report.timeline();
+            if (timeline == null) {
+                printWindows(report.load());
+            } else {
+                TimelinePrinter.printTimeline(timeline);
+            }
             printLine("");
             printLoad(report.load());
+        }
+        FaultSummary summary = report.getFaultSummary();
+        if (summary != null) {
+            TimelinePrinter.printSummary(summary);
         }
         report.figures().forEach((name, value) -> printLine(name + ": " + formatCount(value)));
         printCheck(report.check());
@@ -105,7 +114,7 @@ public final class BenchPrinter {
         }
     }
 
-    private static String formatDecimal(double value) {
+    static String formatDecimal(double value) {
         return String.format(Locale.ROOT, "%.1f", value);
     }
 }

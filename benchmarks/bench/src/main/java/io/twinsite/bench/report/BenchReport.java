@@ -1,5 +1,6 @@
 package io.twinsite.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.twinsite.bench.check.CheckReport;
 import io.twinsite.tools.Share;
 import io.twinsite.tools.ToolException;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one run of {@code twinsite bench}.
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
  * @param ratePerSite the writes per second that all clients together offered to each site; 0 for a closed loop
  * @param figures the measurements that are specific to a scenario, and the number of imports
  * @param failures the missed limits of the service level, and the unmet expectations of a scenario
+ * @param timeline null unless the scenario records one
  */
 public record BenchReport(
         int formatVersion,
@@ -28,7 +31,8 @@ public record BenchReport(
         Map<String, Long> figures,
         List<String> failures,
         CheckReport check,
-        LoadReport load) {
+        LoadReport load,
+        @Nullable Timeline timeline) {
     public static final int FORMAT_VERSION = 1;
 
     /** Combines the reports of all clients of one run. */
@@ -47,6 +51,14 @@ public record BenchReport(
         return merged;
     }
 
+    /** Returns null unless the scenario has a node fault. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public @Nullable FaultSummary getFaultSummary() {
+        return timeline == null || timeline.fault() == null
+                ? null
+                : FaultSummary.fromTimeline(timeline, timeline.fault());
+    }
+
     private BenchReport mergeWith(BenchReport other) {
         if (ratePerSite != other.ratePerSite) {
             throw new ToolException("the reports are from different runs: rate=%d, other_rate=%d"
@@ -56,7 +68,9 @@ public record BenchReport(
         other.figures.forEach((name, value) -> mergedFigures.merge(name, value, Long::sum));
         LoadReport mergedLoad = load.mergeWith(other.load);
         CheckReport mergedCheck = check.mergeWith(other.check);
-        List<String> misses = ratePerSite == 0 ? List.of() : ServiceLevel.findMisses(mergedLoad);
+        List<String> misses = timeline != null
+                ? Stream.concat(failures.stream(), other.failures.stream()).toList()
+                : ratePerSite == 0 ? List.of() : ServiceLevel.findMisses(mergedLoad);
         return new BenchReport(
                 FORMAT_VERSION,
                 misses.isEmpty() && mergedCheck.isPassed(),
@@ -67,6 +81,7 @@ public record BenchReport(
                 mergedFigures,
                 misses,
                 mergedCheck,
-                mergedLoad);
+                mergedLoad,
+                timeline == null || other.timeline == null ? null : timeline.mergeWith(other.timeline));
     }
 }

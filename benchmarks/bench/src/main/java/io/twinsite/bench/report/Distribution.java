@@ -2,8 +2,10 @@ package io.twinsite.bench.report;
 
 import io.twinsite.tools.ToolException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -34,6 +36,10 @@ public record Distribution(
                 micros.getValueAtPercentile(99.9) / MICROS_PER_MILLI,
                 micros.getMaxValue() / MICROS_PER_MILLI,
                 Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), encodedBytes)));
+    }
+
+    public long countValuesAbove(Duration limit) {
+        return count - decodeHistogram().getCountBetweenValues(0, TimeUnit.MICROSECONDS.convert(limit));
     }
 
     Distribution mergeWith(Distribution other) {

@@ -3,7 +3,7 @@ package io.twinsite.bench.report;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
 
 /**
  * The measurements of one load, without its warm-up. Rates and costs count acknowledged writes at both sites.
@@ -45,17 +45,20 @@ public record LoadReport(
 
     /** Combines two simultaneous loads, of which at most one has observed the servers. */
     public LoadReport mergeWith(LoadReport other) {
-        List<WindowReport> mergedWindows = IntStream.range(0, Math.max(windows.size(), other.windows.size()))
-                .mapToObj(index -> getWindow(index).mergeWith(other.getWindow(index)))
-                .toList();
+
         return of(
                 Math.max(durationSeconds, other.durationSeconds),
-                mergedWindows,
+                WindowReport.mergeLists(windows, other.windows),
                 lockDelay.mergeWith(other.lockDelay),
                 server.mergeWith(other.server));
     }
 
-    private WindowReport getWindow(int index) {
-        return index < windows.size() ? windows.get(index) : WindowReport.EMPTY;
+    /** Converts a report whose windows are the seconds of a {@link Timeline}. */
+    public LoadReport mergeSecondsIntoWindows() {
+        List<WindowReport> mergedWindows = windows.stream()
+                .gather(Gatherers.windowFixed((int) ServiceLevel.WINDOW.dividedBy(Timeline.RESOLUTION)))
+                .map(seconds -> seconds.stream().reduce(WindowReport.EMPTY, WindowReport::mergeWith))
+                .toList();
+        return of(durationSeconds, mergedWindows, lockDelay, server);
     }
 }

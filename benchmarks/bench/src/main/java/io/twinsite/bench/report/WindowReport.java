@@ -1,5 +1,8 @@
 package io.twinsite.bench.report;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The operations that were scheduled within one period, at both sites.
  *
@@ -24,6 +27,17 @@ public record WindowReport(
 
     public long getErrorCount() {
         return refusedCount + indeterminateCount + unsentCount;
+    }
+
+    /** Merges the windows that have the same index. */
+    static List<WindowReport> mergeLists(List<WindowReport> first, List<WindowReport> second) {
+        return IntStream.range(0, Math.max(first.size(), second.size()))
+                .mapToObj(index -> getOrEmpty(first, index).mergeWith(getOrEmpty(second, index)))
+                .toList();
+    }
+
+    private static WindowReport getOrEmpty(List<WindowReport> windows, int index) {
+        return index < windows.size() ? windows.get(index) : EMPTY;
     }
 
     WindowReport mergeWith(WindowReport other) {

@@ -10,6 +10,7 @@ import io.twinsite.bench.workload.Workload;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.ByteSize;
 import io.twinsite.protocol.config.Durations;
+import io.twinsite.protocol.config.NodeName;
 import io.twinsite.tools.Share;
 import io.twinsite.tools.terminal.CommandLines;
 import java.nio.file.Path;
@@ -161,6 +162,44 @@ public final class BenchOptions {
             paramLabel = "DIR",
             description = "Holds 64 bytes per operation during the run (default: the temporary directory).")
     Path historyDirectory = ClientSettings.DEFAULTS.historyDirectory();
+
+    @Option(
+            names = "--fault",
+            paramLabel = "KIND",
+            description = "The fault of node-fault: ${COMPLETION-CANDIDATES} (default: kill).")
+    NodeFault fault = NodeFault.KILL;
+
+    @Option(names = "--fault-node", paramLabel = "NAME", description = "The node that has the fault (default: east-2).")
+    NodeName faultNode = NodeName.parse("east-2");
+
+    @Option(
+            names = "--fault-at",
+            paramLabel = "DURATION",
+            description = "Start of the fault or the surge, from the end of the warm-up (default: 10s).")
+    Duration faultStart = Duration.ofSeconds(10);
+
+    @Option(names = "--fault-duration", paramLabel = "DURATION", description = "Its duration (default: 20s).")
+    Duration faultDuration = Duration.ofSeconds(20);
+
+    @Option(names = "--external-fault", description = "Only observe the fault, which another program injects.")
+    boolean isFaultExternal;
+
+    Duration getFaultEnd() {
+        return faultStart.plus(faultDuration);
+    }
+
+    void validateFaultPeriod() {
+        requirePositive("--fault-at (seconds)", faultStart.toSeconds());
+        requirePositive("--fault-duration (seconds)", faultDuration.toSeconds());
+        if (getFaultEnd().compareTo(duration) > 0) {
+            throw new IllegalArgumentException("the fault must end within --duration: fault_end=%s, duration=%s"
+                    .formatted(Durations.format(getFaultEnd()), Durations.format(duration)));
+        }
+        if (concurrency != null) {
+            throw new IllegalArgumentException(
+                    "the scenario takes --rate, not --concurrency: concurrency=" + concurrency);
+        }
+    }
 
     void validateOptions() {
         requirePositive("--rate", rate);

@@ -3,6 +3,7 @@ package io.twinsite.bench.scenario;
 import io.twinsite.bench.ClusterObserver;
 import io.twinsite.files.Directories;
 import io.twinsite.model.Site;
+import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Tuning;
@@ -29,13 +30,15 @@ final class FaultInjector implements AutoCloseable {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
 
     private final Supplier<LocalCluster> clusterSupplier;
+    private final ClusterFile clusterFile;
     private final ClusterObserver observer;
     private final Set<NodeName> killedNodes = new HashSet<>();
     private final Set<NodeName> nodesWithClockOffset = new HashSet<>();
-    private final List<ManagedProcess> pausedProcesses = new ArrayList<>();
+    private final List<Runnable> undoActions = new ArrayList<>();
     private @Nullable LinkConditions originalLink;
 
-    FaultInjector(Supplier<LocalCluster> clusterSupplier, ClusterObserver observer) {
+    FaultInjector(Supplier<LocalCluster> clusterSupplier, ClusterFile clusterFile, ClusterObserver observer) {
+        this.clusterFile = clusterFile;
         this.clusterSupplier = clusterSupplier;
         this.observer = observer;
     }
@@ -66,13 +69,34 @@ final class FaultInjector implements AutoCloseable {
         Terminal.printDiagnostic("Pausing " + name + ".");
         ManagedProcess process = clusterSupplier.get().getNodeProcess(name);
         process.pause();
-        pausedProcesses.add(process);
+        undoActions.add(process::resume);
+    }
+
+    void pauseNodeIntermittently(NodeName name) {
+        Terminal.printDiagnostic("Pausing " + name + " intermittently.");
+        undoActions.add(IntermittentPause.startPausing(clusterSupplier.get().getNodeProcess(name)));
+    }
+
+    void stopNode(NodeName name) {
+        Terminal.printDiagnostic("Stopping " + name + ".");
+        clusterSupplier.get().getNodeProcess(name).stop();
+        killedNodes.add(name);
+    }
+
+    void drainNode(NodeName name) {
+        Terminal.printDiagnostic("Draining " + name + ".");
+        sendRequest(name.site(), ApiRequest.post(ApiPaths.NODE_DRAIN, name.toString()));
+        undoActions.add(() -> sendRequest(name.site(), ApiRequest.post(ApiPaths.NODE_ACTIVATE, name.toString())));
     }
 
     void rewindStreams(Site site) {
         Terminal.printDiagnostic("Rewinding the streams from " + site.getName() + ".");
-        try (var client = ApiClient.forSite(clusterSupplier.get().getClusterFile(), site.getName())) {
-            client.fetchBytes(ApiRequest.post(ApiPaths.REPLICATION_REWIND));
+        sendRequest(site.getName(), ApiRequest.post(ApiPaths.REPLICATION_REWIND));
+    }
+
+    private void sendRequest(String site, ApiRequest request) {
+        try (var client = ApiClient.forSite(clusterFile, site)) {
+            client.fetchBytes(request);
         }
     }
 
@@ -125,8 +149,8 @@ final class FaultInjector implements AutoCloseable {
 
     void undoFaults() {
         restoreLink();
-        pausedProcesses.forEach(ManagedProcess::resume);
-        pausedProcesses.clear();
+        undoActions.forEach(Runnable::run);
+        undoActions.clear();
         restartNodes();
         resetClocks();
     }

@@ -5,7 +5,6 @@ import io.twinsite.bench.load.LoadShape;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Mix;
-import java.time.Duration;
 
 /**
  * Measures the capacity, and then offers three times as much while other clients read slowly or not at all. No node
@@ -25,14 +24,7 @@ final class OverloadScenario implements Scenario {
     public LoadReport runScenario(ScenarioRun run) {
         BenchOptions options = run.getOptions();
         BenchSession session = run.getSession();
-        Duration shortDuration = options.duration.dividedBy(OVERLOAD_FACTOR);
-        LoadShape saturation = LoadShape.ofConcurrency(SATURATION_CONCURRENCY)
-                .setMix(Mix.UPSERT)
-                .setWarmup(options.warmup);
-        long capacity = Math.ceilDiv(
-                session.startLoad(saturation).finishAfter(shortDuration).writesPerSecond() + 1, 2);
-        run.addFigure("capacity_per_site", capacity);
-        session.waitUntilDrained();
+        long capacity = measureCapacity(run, Mix.UPSERT);
 
         LoadReport overload = applyOverload(run, OVERLOAD_FACTOR * capacity);
         long stopNanos = System.nanoTime();
@@ -46,12 +38,25 @@ final class OverloadScenario implements Scenario {
                 "a node did not survive the overload");
 
         LoadReport recovery = session.startLoad(LoadShape.ofRate((double) capacity / RECOVERY_LOAD_DIVISOR))
-                .finishAfter(shortDuration);
+                .finishAfter(options.duration.dividedBy(OVERLOAD_FACTOR));
         run.expectAtMost("error_count_after_overload", recovery.total().getErrorCount(), 0);
         run.addFigure(
                 "write_p99_millis_after_overload",
                 Math.round(recovery.total().writeLatency().p99Millis()));
         return overload;
+    }
+
+    /** Returns the writes per second and site of a closed loop. */
+    static long measureCapacity(ScenarioRun run, Mix mix) {
+        BenchOptions options = run.getOptions();
+        LoadShape saturation =
+                LoadShape.ofConcurrency(SATURATION_CONCURRENCY).setMix(mix).setWarmup(options.warmup);
+        LoadReport load =
+                run.getSession().startLoad(saturation).finishAfter(options.duration.dividedBy(OVERLOAD_FACTOR));
+        long capacity = Math.ceilDiv(load.writesPerSecond() + 1, 2);
+        run.addFigure("capacity_per_site", capacity);
+        run.getSession().waitUntilDrained();
+        return capacity;
     }
 
     private static LoadReport applyOverload(ScenarioRun run, long rate) {

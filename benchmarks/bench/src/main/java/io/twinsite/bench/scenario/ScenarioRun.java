@@ -11,6 +11,7 @@ import io.twinsite.bench.load.WorkerPool;
 import io.twinsite.bench.report.BenchReport;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.report.ServiceLevel;
+import io.twinsite.bench.report.Timeline;
 import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Workload;
 import io.twinsite.protocol.config.ClusterFile;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one scenario from the preload to the report, and gives it what it needs on the way. */
 public final class ScenarioRun {
@@ -51,7 +53,11 @@ public final class ScenarioRun {
             Map.entry("catch-up", new CatchUpScenario()),
             Map.entry("outage", new OutageScenario()),
             Map.entry("disk-budget", new DiskBudgetScenario()),
-            Map.entry("overload", new OverloadScenario()));
+            Map.entry("overload", new OverloadScenario()),
+            Map.entry("node-fault", new NodeFaultScenario()),
+            Map.entry("surge", new SurgeScenario()));
+
+    private static final List<String> MULTI_CLIENT_SCENARIOS = List.of(STANDARD, "node-fault", "surge");
 
     private final BenchOptions options;
     private final ClusterFile clusterFile;
@@ -61,6 +67,7 @@ public final class ScenarioRun {
     private final Map<String, Long> figures = new LinkedHashMap<>();
     private final List<String> failures = new ArrayList<>();
     private long ratePerSite;
+    private @Nullable Timeline timeline;
 
     private ScenarioRun(BenchOptions options, ClusterFile clusterFile, BenchSession session, FaultInjector faults) {
         this.options = options;
@@ -78,14 +85,15 @@ public final class ScenarioRun {
                     "unknown scenario: name=%s, scenarios=%s".formatted(name, new TreeSet<>(SCENARIOS.keySet())));
         }
         options.validateOptions();
-        if (options.clientCount > 1 && !name.equals(STANDARD)) {
-            throw new IllegalArgumentException("only the standard scenario takes --client-count: scenario=" + name);
+        if (options.clientCount > 1 && !MULTI_CLIENT_SCENARIOS.contains(name)) {
+            throw new IllegalArgumentException("the scenario does not take --client-count: scenario=%s, supported=%s"
+                    .formatted(name, MULTI_CLIENT_SCENARIOS));
         }
         Workload workload = options.createWorkload(scenario.createKeySpace(options));
         Terminal.printDiagnostic("Running scenario %s with seed %d.".formatted(name, options.seed));
         try (var session =
                 new BenchSession(clusterFile, workload, options.getClientSettings(), Terminal::printDiagnostic)) {
-            var faults = new FaultInjector(localCluster, session.getObserver());
+            var faults = new FaultInjector(localCluster, clusterFile, session.getObserver());
             return new ScenarioRun(options, clusterFile, session, faults).createReport(name, scenario);
         }
     }
@@ -112,7 +120,8 @@ public final class ScenarioRun {
                 figures,
                 failures,
                 check,
-                load);
+                load,
+                timeline);
     }
 
     BenchOptions getOptions() {
@@ -172,6 +181,10 @@ public final class ScenarioRun {
 
     static long measureMillisSince(long startNanos) {
         return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    void setTimeline(Timeline timeline) {
+        this.timeline = timeline;
     }
 
     void addFigure(String name, long value) {

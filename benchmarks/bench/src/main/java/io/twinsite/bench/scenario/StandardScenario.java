@@ -32,9 +32,7 @@ final class StandardScenario implements Scenario {
     @Override
     public LoadReport runScenario(ScenarioRun run) {
         BenchOptions options = run.getOptions();
-        if (options.startTime != null) {
-            waitForStartTime(options.startTime);
-        }
+        waitForStartTime(options);
         startImporters(run);
         if (options.concurrency != null) {
             var shape = LoadShape.ofConcurrency(Math.ceilDiv(options.concurrency, options.clientCount));
@@ -93,7 +91,11 @@ final class StandardScenario implements Scenario {
         return load;
     }
 
-    private static void waitForStartTime(Instant startTime) {
+    static void waitForStartTime(BenchOptions options) {
+        Instant startTime = options.startTime;
+        if (startTime == null) {
+            return;
+        }
         Instant now = Instant.now();
         if (now.isAfter(startTime)) {
             throw new ToolException(

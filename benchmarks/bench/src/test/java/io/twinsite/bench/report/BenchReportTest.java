@@ -59,7 +59,8 @@ class BenchReportTest {
                 Map.of(),
                 List.of(),
                 check,
-                createLoad(window));
+                createLoad(window),
+                null);
         return ApiJson.fromBytes(ApiJson.toBytes(report), BenchReport.class);
     }
 
@@ -67,7 +68,7 @@ class BenchReportTest {
         return LoadReport.of(10.0 * windows.length, List.of(windows), Distribution.EMPTY, ServerUsage.NONE);
     }
 
-    private static WindowReport createWindow(long fastCount, long slowCount) {
+    static WindowReport createWindow(long fastCount, long slowCount) {
         Histogram latency = Distribution.createHistogram();
         latency.recordValueWithCount(2_000, fastCount);
         latency.recordValueWithCount(50_000, slowCount);
