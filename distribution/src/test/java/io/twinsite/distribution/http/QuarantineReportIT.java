@@ -25,7 +25,7 @@ class QuarantineReportIT {
             waitUntilAsserted(() -> CLUSTER.getClient("east").fetchBytes(request));
         }
 
-        CLUSTER.killAndEditDisk("east-2", "rm \"$1\"/current/engine/rocksdb/MANIFEST-*");
+        CLUSTER.killAndEditDisk("east-2", "cd \"$1\"/current/engine/rocksdb && rm MANIFEST-* parity/MANIFEST-*");
         CLUSTER.startNodes("east-2");
 
         waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().getSite("east").nodes())

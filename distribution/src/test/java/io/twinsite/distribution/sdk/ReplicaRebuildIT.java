@@ -49,7 +49,7 @@ class ReplicaRebuildIT {
     void siteKeepsWritesWithDamagedFilesOnEveryNode() throws IOException {
         try (var writers = new CheckedWriters(SDK.getCollection("east"))) {
             CLUSTER.killAndEditDisk("east-1", "echo MANIFEST-9 > \"$1\"/current/engine/rocksdb/CURRENT");
-            CLUSTER.killAndEditDisk("east-2", "rm \"$1\"/current/engine/rocksdb/MANIFEST-*");
+            CLUSTER.killAndEditDisk("east-2", "cd \"$1\"/current/engine/rocksdb && rm MANIFEST-* parity/MANIFEST-*");
             CLUSTER.killAndEditDisk("east-3", CORRUPT_LOG);
 
             CLUSTER.startNodes("east-1", "east-2", "east-3");

@@ -33,19 +33,23 @@ class RocksDamageIT {
     private static final int PARTITION_COUNT = 16;
     private static final int DOCUMENT_COUNT = 900;
     private static final int RANDOM_BYTES_PER_BODY = 96 << 10;
+    private static final int SECTOR_BYTES = 512;
+
+    private static final String BLOB_PATTERN = ".*\\.blob";
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void keepsUnshippedWritesWithFlippedBitsOnEveryNode(boolean replicatesDuringRepair) throws IOException {
+    void keepsUnshippedWritesWithZeroedSectorsOnEveryNode(boolean replicatesDuringRepair) throws IOException {
         String prefix = replicatesDuringRepair ? "linked-" : "key-";
         CLUSTER.getLink().cutLink();
         writeDocuments(prefix);
 
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < NODES.size(); index++) {
-            flipBitInBacklog(NODES.get(index), findFirstKey(prefix, index));
-            flipBitInLargestFile(NODES.get(index), ".sst", 0);
-            flipBitInLargestFile(NODES.get(index), ".log", 0.5);
+            damageBacklogAndParity(NODES.get(index), findFirstKey(prefix, index));
+            zeroSectorOfLargestFile(NODES.get(index), ".*\\.sst", 0);
+            zeroSectorOfLargestFile(NODES.get(index), ".*\\.log", 0.5);
+            zeroSectorOfLargestFile(NODES.get(index), "MANIFEST-.*", 0.5);
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
 
@@ -76,7 +80,7 @@ class RocksDamageIT {
 
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (String node : NODES) {
-            flipBitInBacklog(node, findFirstKey("unshipped-", 0));
+            damageBacklogAndParity(node, findFirstKey("unshipped-", 0));
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
         CLUSTER.getLink().healLink();
@@ -101,7 +105,13 @@ class RocksDamageIT {
         }
         Conditions.waitUntil(
                 "the backlog is in table files",
-                () -> NODES.stream().allMatch(node -> listFiles(node, ".blob").size() > 1));
+                () -> NODES.stream()
+                        .allMatch(node -> listFiles(node, BLOB_PATTERN).size() > 1));
+        Conditions.waitUntil(
+                "the table and blob files have parity",
+                () -> NODES.stream()
+                        .flatMap(node -> listFiles(node, ".*\\.(sst|blob)").stream())
+                        .allMatch(file -> getParityFile(file).length() > 0));
     }
 
     private static String findFirstKey(String prefix, int partition) {
@@ -131,37 +141,41 @@ class RocksDamageIT {
         return Base64.getEncoder().encodeToString(bytes);
     }
 
-    private static void flipBitInBacklog(String node, String key) throws IOException {
+    private static void damageBacklogAndParity(String node, String key) throws IOException {
         // A mutation holds its key after the key's length.
         String encodedKey = (char) key.length() + key;
-        for (File file : listFiles(node, ".blob")) {
+        for (File file : listFiles(node, BLOB_PATTERN)) {
             int position = Files.readString(file.toPath(), ISO_8859_1).indexOf(encodedKey);
             if (position >= 0) {
-                flipBit(file, position);
+                zeroBytes(file, position, SECTOR_BYTES);
+                Files.deleteIfExists(getParityFile(file).toPath());
                 return;
             }
         }
         throw new AssertionError("no blob file holds the key: node=%s, key=%s".formatted(node, key));
     }
 
-    private static void flipBitInLargestFile(String node, String suffix, double positionFraction) throws IOException {
-        File file = Collections.max(listFiles(node, suffix), Comparator.comparingLong(File::length));
-        flipBit(file, (long) (file.length() * positionFraction));
+    private static void zeroSectorOfLargestFile(String node, String namePattern, double positionFraction)
+            throws IOException {
+        File file = Collections.max(listFiles(node, namePattern), Comparator.comparingLong(File::length));
+        zeroBytes(file, (long) (file.length() * positionFraction), SECTOR_BYTES);
     }
 
-    private static void flipBit(File path, long position) throws IOException {
+    private static void zeroBytes(File path, long position, int byteCount) throws IOException {
         try (var file = new RandomAccessFile(path, "rw")) {
             file.seek(position);
-            int value = file.read();
-            file.seek(position);
-            file.write(value ^ 1);
+            file.write(new byte[(int) Math.min(byteCount, file.length() - position)]);
         }
     }
 
-    private static List<File> listFiles(String node, String suffix) {
+    private static File getParityFile(File file) {
+        return new File(file.getParent(), "parity/" + file.getName() + ".parity");
+    }
+
+    private static List<File> listFiles(String node, String namePattern) {
         File directory =
                 getDataDirectory(node).resolve("current/engine/rocksdb").toFile();
-        return List.of(directory.listFiles((_, name) -> name.endsWith(suffix)));
+        return List.of(directory.listFiles((_, name) -> name.matches(namePattern)));
     }
 
     private static Path getDataDirectory(String node) {

@@ -41,6 +41,7 @@ record RocksBlobFile(Path file) {
         long searchedBytes = 0;
         for (int index = 0; index < files.length && searchedBytes < MAX_SEARCH_BYTES; index++) {
             searchedBytes += files[index].length();
+            new ProtectedFile(files[index].toPath()).repairFile();
             try {
                 var _ = new RocksBlobFile(files[index].toPath()).tryCorrectRecords();
             } catch (IOException exception) {

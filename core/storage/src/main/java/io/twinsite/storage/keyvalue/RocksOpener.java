@@ -28,12 +28,19 @@ final class RocksOpener {
         this.seedFile = new SeedFile(directories.current().resolveSibling("seed"));
     }
 
-    /** Throws {@link CorruptionException} if a log or the manifest has more damage than flipped bits. */
+    /** Throws {@link CorruptionException} if a log or the manifest has damage that cannot be repaired. */
     RocksStore openAfterStart() {
         directories.recoverFromCrash();
+        // RocksDB parses the metadata at the end of a table file before it verifies it.
+        ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::repairTail);
         CurrentFile.repairFile(directories.current());
         correctLogFiles();
         TableProperties.correctFiles(directories.current());
+        try {
+            return openAndReadSeed();
+        } catch (CorruptionException _) {
+            repairAllFiles();
+        }
         try {
             return openAndReadSeed();
         } catch (CorruptionException damage) {
@@ -45,6 +52,11 @@ final class RocksOpener {
             copyWhileClosed();
             return installCopy();
         }
+    }
+
+    /** Reads every file, and restores what its parity can. */
+    void repairAllFiles() {
+        ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::repairFile);
     }
 
     RocksStore openWithoutCompactions() {
@@ -109,6 +121,7 @@ final class RocksOpener {
     // A torn last record is normal after a crash, and a correction could turn a long one into a wrong one. A log is
     // therefore corrected only if the database may have lost a commit. A manifest's records are short.
     private void correctLogFiles() {
+        RocksLogFile.listFiles(directories.current()).forEach(log -> new ProtectedFile(log.file()).repairFile());
         List<RocksLogFile> invalidFiles = RocksLogFile.listFiles(directories.current()).stream()
                 .filter(file -> !isIntact(file))
                 .toList();

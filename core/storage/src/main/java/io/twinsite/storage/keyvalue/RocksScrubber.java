@@ -5,13 +5,14 @@ import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,23 +20,22 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
-/** Verifies the checksums of a database's files in passes, one file per step. One thread may run the steps. */
+/** Verifies a database's files in passes, one file per step, and maintains their parity. One thread may run the steps. */
 final class RocksScrubber {
     private static final long BYTES_PER_SECOND = 8 << 20;
     private static final long PASS_INTERVAL_NANOS = Duration.ofHours(6).toNanos();
-    private static final String FILE_NAME_PATTERN = "[0-9]+\\.(blob|log)|MANIFEST-[0-9]+";
 
     private final Path directory;
-    private final Supplier<List<File>> tableFileLister;
+    private final Supplier<List<Path>> immutableFileLister;
     private final Consumer<String> damageListener;
     private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
     private final Queue<File> remainingFiles = new ArrayDeque<>();
+    private final Set<Path> protectedFiles = new HashSet<>();
     private long passBytes;
     private long checkedPassBytes;
 
-    /** {@code tableFileLister} omits the table files that are being written, which look damaged. */
-    RocksScrubber(Path directory, Supplier<List<File>> tableFileLister, Consumer<String> damageListener) {
-        this.tableFileLister = tableFileLister;
+    RocksScrubber(Path directory, Supplier<List<Path>> immutableFileLister, Consumer<String> damageListener) {
+        this.immutableFileLister = immutableFileLister;
         this.directory = directory;
         this.damageListener = damageListener;
     }
@@ -47,22 +47,39 @@ final class RocksScrubber {
     /** Makes the next step begin a pass. */
     void abandonPass() {
         remainingFiles.clear();
+        protectedFiles.clear();
+    }
+
+    /** Verifies one table or blob file that lacks parity, and writes that. Returns false if there is none. */
+    boolean protectNextFile() {
+        List<Path> liveFiles = immutableFileLister.get();
+        if (protectedFiles.retainAll(Set.copyOf(liveFiles))) {
+            ProtectedFile.deleteObsoleteParity(directory, protectedFiles);
+        }
+        for (Path file : liveFiles) {
+            if (protectedFiles.add(file) && !new ProtectedFile(file).hasCompleteParity()) {
+                verifyFile(file);
+                ProtectedFile.deleteObsoleteParity(directory, protectedFiles);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Verifies one file, and returns the nanoseconds to wait before the next. */
     long verifyNextFile() {
         if (remainingFiles.isEmpty()) {
-            File[] files = directory.toFile().listFiles((_, name) -> name.matches(FILE_NAME_PATTERN));
-            remainingFiles.addAll(Arrays.asList(Objects.requireNonNullElse(files, new File[0])));
-            remainingFiles.addAll(tableFileLister.get());
+            ProtectedFile.deleteObsoleteParity(directory, protectedFiles);
+            RocksLogFile.listFiles(directory)
+                    .forEach(log -> remainingFiles.add(log.file().toFile()));
+            immutableFileLister.get().forEach(path -> remainingFiles.add(path.toFile()));
             passBytes = remainingFiles.stream().mapToLong(File::length).sum();
             checkedPassBytes = 0;
         }
         File file = remainingFiles.poll();
         long sizeBytes = file == null ? 0 : file.length();
-        // An obsolete file is renamed and then truncated, which may happen during the read.
-        if (file != null && !isIntact(file.toPath()) && file.exists()) {
-            damageListener.accept("the scrub found a damaged file: file=" + file);
+        if (file != null) {
+            verifyFile(file.toPath());
         }
         checkedPassBytes += sizeBytes;
         tracker.recordStep(sizeBytes, (double) checkedPassBytes / Math.max(1, passBytes));
@@ -71,6 +88,19 @@ final class RocksScrubber {
             return PASS_INTERVAL_NANOS;
         }
         return TimeUnit.SECONDS.toNanos(sizeBytes) / BYTES_PER_SECOND;
+    }
+
+    private void verifyFile(Path file) {
+        var protectedFile = new ProtectedFile(file);
+        protectedFile.repairFile();
+        boolean isIntact = isIntact(file);
+        if (isIntact && protectedFiles.contains(file)) {
+            protectedFile.renewParity();
+        }
+        // An obsolete file is renamed and then truncated, which may happen during the read.
+        if (!isIntact && Files.exists(file)) {
+            damageListener.accept("the scrub found a damaged file: file=" + file);
+        }
     }
 
     private boolean isIntact(Path file) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -76,6 +77,8 @@ public class RocksStore implements KeyValueStore {
             commitMarker.verifySequenceNumber(database.getLatestSequenceNumber());
             if (!configuration.isReadOnly()) {
                 commitMarker.recordRecovery(database);
+                updateLogParity(ProtectedFile::renewParity);
+                ProtectedFile.deleteObsoleteParity(directory, Set.of());
             }
         } catch (StorageException exception) {
             close();
@@ -115,6 +118,7 @@ public class RocksStore implements KeyValueStore {
         try (var writeOptions = new WriteOptions().setSync(true)) {
             target.write(writeOptions, batch);
         }
+        updateLogParity(ProtectedFile::extendParity);
         commitMarker.recordCommit(target);
     }
 
@@ -136,10 +140,23 @@ public class RocksStore implements KeyValueStore {
         families.forEach(family -> runOperation(() -> database.setOptions(family, options)));
     }
 
-    List<File> listTableFiles() {
-        return database.getLiveFilesMetaData().stream()
-                .map(file -> new File(file.path(), file.fileName()))
-                .toList();
+    /** Lists the table and blob files in use. Omits those that are being written, which look damaged. */
+    List<Path> listImmutableFiles() {
+        try {
+            return database.getLiveFiles(false).files.stream()
+                    .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
+                    .map(name -> Path.of(directory.toString(), name))
+                    .toList();
+        } catch (RocksDBException exception) {
+            throw translateException(exception);
+        }
+    }
+
+    /** Applies {@code update} to the logs and the manifest, whose parity has several writers. */
+    final synchronized void updateLogParity(Consumer<ProtectedFile> update) {
+        RocksLogFile.listFiles(directory).stream()
+                .filter(log -> log.file().toFile().length() > 0)
+                .forEach(log -> update.accept(new ProtectedFile(log.file())));
     }
 
     void flushMemtables() {
@@ -176,6 +193,9 @@ public class RocksStore implements KeyValueStore {
         long byteCount = 0;
         for (var file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
             byteCount += file.length();
+        }
+        for (ProtectedFile file : ProtectedFile.listFiles(directory)) {
+            byteCount += file.getParityFile().toFile().length();
         }
         return byteCount;
     }

@@ -9,6 +9,7 @@ import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -61,7 +62,7 @@ public final class SalvagingStore implements KeyValueStore {
         directories = new RocksDirectories(directory);
         opener = new RocksOpener(directories, partitionCount, configurationFactory);
         store = opener.openAfterStart();
-        scrubber = new RocksScrubber(directory, () -> readStore(() -> store.listTableFiles()), this::requestSalvage);
+        scrubber = new RocksScrubber(directory, this::listImmutableFiles, this::requestSalvage);
         store.getLostSpaces().reportSpaces(damage);
     }
 
@@ -144,10 +145,19 @@ public final class SalvagingStore implements KeyValueStore {
         }
     }
 
+    private List<Path> listImmutableFiles() {
+        return readStore(() -> store.listImmutableFiles());
+    }
+
     private long continueScrub() {
         store.getLostSpaces().reportSpaces(damage);
         if (store.getLostSpaces().isEmpty()) {
             Directories.deleteRecursively(directories.getReplaced());
+        }
+        if (scrubber.protectNextFile()) {
+            // The new file has a record in the manifest.
+            store.updateLogParity(ProtectedFile::extendParity);
+            return 0;
         }
         if (System.nanoTime() - nextScrubNanos >= 0) {
             long delayNanos = scrubber.verifyNextFile();
@@ -170,6 +180,7 @@ public final class SalvagingStore implements KeyValueStore {
         }
         if (runningCopy == null) {
             runLocked(accessLock.readLock(), () -> store.suspendCompactions());
+            opener.repairAllFiles();
             StoreCopy newCopy = opener.startCopy();
             runLocked(commitLock.writeLock(), () -> copy = newCopy);
         } else if (!runningCopy.isComplete()) {

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Corrects a flipped bit in a block of a table file, in place. A block of small records covers many partitions, so
- * without this the flipped bits of three nodes could meet in one partition.
+ * Corrects the damage that a read meets, in place: a flipped bit from its checksum, and more from parity. A block of
+ * small records covers many partitions, so without this the damage of three nodes could meet in one partition.
  */
 final class TableBlocks {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableBlocks.class);
@@ -26,7 +26,8 @@ final class TableBlocks {
             Pattern.compile("block checksum mismatch: stored[^=]*= (?<checksum>\\d+), computed = \\d+, type = 1 +"
                     + "in (?<file>.+?\\.sst) offset (?<offset>\\d+) size (?<size>\\d+)");
 
-    private static final Pattern BLOB_MISMATCH = Pattern.compile("(?i)blob.*mismatch|mismatch.*blob");
+    private static final Pattern FILE_NAME = Pattern.compile("[0-9]+\\.(sst|blob)");
+    private static final Pattern BLOB_DAMAGE = Pattern.compile("(?i)blob");
 
     /** Bounds the probability that {@link BitErrors} mistakes other damage for one bit. Covers a full chunk of a backlog. */
     static final int MAX_BLOCK_BYTES = 68 << 10;
@@ -59,17 +60,27 @@ final class TableBlocks {
     /** Returns whether the operation that ended with {@code failure} may now succeed. */
     private static boolean tryCorrectCause(Path directory, Exception failure) {
         String message = String.valueOf(failure.getMessage());
-        if (RocksStore.isDamage(failure) && BLOB_MISMATCH.matcher(message).find()) {
-            RocksBlobFile.correctOldestFiles(directory);
-            return true;
+        if (!RocksStore.isDamage(failure)) {
+            return false;
         }
         var mismatch = CHECKSUM_MISMATCH.matcher(message);
-        return mismatch.find()
-                && tryCorrectBlock(
-                        Path.of(mismatch.group("file")),
-                        Long.parseLong(mismatch.group("offset")),
-                        Long.parseLong(mismatch.group("size")),
-                        Integer.parseUnsignedInt(mismatch.group("checksum")));
+        var fileName = FILE_NAME.matcher(message);
+        if (mismatch.find()) {
+            Path file = Path.of(mismatch.group("file"));
+            long offset = Long.parseLong(mismatch.group("offset"));
+            long sizeBytes = Long.parseLong(mismatch.group("size"));
+            var protectedFile = new ProtectedFile(file);
+            // The stored checksum may be damaged too, so the repair from parity follows the correction.
+            var _ = tryCorrectBlock(file, offset, sizeBytes, Integer.parseUnsignedInt(mismatch.group("checksum")));
+            protectedFile.repairRange(offset, offset + sizeBytes + COMPRESSION_TYPE_BYTES + Integer.BYTES);
+        } else if (fileName.find()) {
+            new ProtectedFile(directory.resolve(fileName.group())).repairFile();
+        } else if (BLOB_DAMAGE.matcher(message).find()) {
+            RocksBlobFile.correctOldestFiles(directory);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     /** Returns whether the block is now intact. */

@@ -67,6 +67,22 @@ public final class RocksFiles {
         invertBits(path, offset + 1, 0xFF);
     }
 
+    /** Zeroes up to {@code byteCount} bytes, without extending the file. */
+    static void zeroBytes(Path path, long offset, int byteCount) throws IOException {
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            file.write(new byte[(int) Math.min(byteCount, file.length() - offset)]);
+        }
+    }
+
+    static void runScrubPass(SalvagingStore store) {
+        long passCount = store.getScrubProgress().completedPassCount();
+        waitUntil(() -> {
+            var _ = store.runRound();
+            return store.getScrubProgress().completedPassCount() > passCount;
+        });
+    }
+
     public static void waitUntil(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {

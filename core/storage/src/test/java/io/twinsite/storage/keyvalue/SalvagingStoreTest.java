@@ -62,7 +62,7 @@ class SalvagingStoreTest {
     void keepsDamagedFilesUntilLostKeySpaceIsReplaced() throws IOException {
         int partition = damageMiddleOfTable();
         runUntilReplaced();
-        runScrubPass();
+        RocksFiles.runScrubPass(store);
         assertThat(directories.getReplaced()).exists();
 
         var space = new KeySpace(partition, TABLE_ID);
@@ -128,8 +128,9 @@ class SalvagingStoreTest {
         var _ = RocksFiles.flushFamily(directories.current(), "mutations");
         Path blobFile = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
         openStore();
-        runScrubPass();
+        RocksFiles.runScrubPass(store);
         assertThat(blobFile).exists();
+        deleteParity();
         RocksFiles.overwriteBytes(blobFile, Files.size(blobFile) * 11 / 32 + 2000);
         restartStore();
 
@@ -143,7 +144,7 @@ class SalvagingStoreTest {
     void scrubIgnoresTableFileThatIsStillBeingWritten() throws IOException {
         Path file = Files.write(directories.current().resolve("999999.sst"), new byte[1000]);
 
-        runScrubPass();
+        RocksFiles.runScrubPass(store);
         var _ = store.runRound();
 
         assertThat(directories.getCopy()).doesNotExist();
@@ -153,6 +154,7 @@ class SalvagingStoreTest {
     @Test
     void scrubReplacesDamagedLogWithoutLoss() throws IOException {
         writeRecords(TABLE_ID, RECORDS_PER_PARTITION, 100);
+        deleteParity();
         RocksFiles.overwriteBytes(
                 RocksFiles.listFiles(directories.current(), ".*\\.log").getLast(), 1000);
 
@@ -196,7 +198,7 @@ class SalvagingStoreTest {
             RocksFiles.flipBit(file, offset);
             openStore();
             assertThat(findUnreadablePartitions()).isEmpty();
-            runScrubPass();
+            RocksFiles.runScrubPass(store);
             store.close();
             assertThat(file).hasBinaryContent(intactContent);
         }
@@ -232,7 +234,7 @@ class SalvagingStoreTest {
             RocksFiles.flipBit(file, offset);
             openStore();
             if (isScrubbedFirst) {
-                runScrubPass();
+                RocksFiles.runScrubPass(store);
                 assertThat(file).hasBinaryContent(intactContent);
             }
             assertThat(findUnreadablePartitions()).isEmpty();
@@ -261,6 +263,7 @@ class SalvagingStoreTest {
     void refusesToOpenAfterLosingCommit() throws IOException {
         writeRecords(TABLE_ID, 4, 1000);
         store.close();
+        deleteParity();
         RocksFiles.overwriteBytes(
                 RocksFiles.listFiles(directories.current(), ".*\\.log").getLast(), 1000);
 
@@ -336,12 +339,8 @@ class SalvagingStoreTest {
         });
     }
 
-    private void runScrubPass() {
-        long passCount = store.getScrubProgress().completedPassCount();
-        RocksFiles.waitUntil(() -> {
-            var _ = store.runRound();
-            return store.getScrubProgress().completedPassCount() > passCount;
-        });
+    private void deleteParity() {
+        ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::deleteParity);
     }
 
     private void openStore() {

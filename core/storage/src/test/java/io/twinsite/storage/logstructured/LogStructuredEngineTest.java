@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.files.Directories;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.CorruptionException;
@@ -175,8 +176,9 @@ class LogStructuredEngineTest extends EngineContract {
     }
 
     @Test
-    void reportsDamagedCommitAtStartup() throws IOException {
+    void reportsDamagedCommitWithoutParityAtStartup() throws IOException {
         storeDocumentAndClose();
+        Directories.deleteRecursively(directory.resolve("rocksdb/parity"));
 
         try (var logFiles = Files.newDirectoryStream(directory.resolve("rocksdb"), "*.log")) {
             for (Path logFile : logFiles) {

@@ -1,0 +1,114 @@
+package io.twinsite.storage.keyvalue;
+
+import static io.twinsite.storage.disk.Disk.SECTOR_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.zip.CRC32C;
+
+/**
+ * The redundancy of consecutive rows of a file: the XOR of the rows, and a checksum of each sector. It restores one
+ * damaged sector per column. Both are linear in the data, so appending never reads the earlier bytes again.
+ *
+ * <p>The encoding is a CRC32C of the rest (4 bytes), the format version (4), the number of covered bytes (4), the
+ * sectors' checksums (4 each) and the parity row.
+ */
+final class ParityStripe {
+    static final int ROW_BYTES = 64 << 10;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
+    private static final int ZERO_SECTOR_CHECKSUM = computeChecksum(new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
+
+    private final byte[] parity = new byte[ROW_BYTES];
+    private int[] sectorChecksums = {};
+    private int coveredBytes;
+
+    /** Returns a stripe that covers nothing if {@code encoding}, which may have trailing bytes, is invalid. */
+    static ParityStripe decodeStripe(byte[] encoding) {
+        var stripe = new ParityStripe();
+        var buffer = ByteBuffer.wrap(encoding);
+        int checksum = buffer.getInt();
+        int version = buffer.getInt();
+        int byteCount = buffer.getInt();
+        if (version == FORMAT_VERSION
+                && byteCount > 0
+                && getEncodedBytes(byteCount) <= encoding.length
+                && checksum == computeChecksum(encoding, Integer.BYTES, getEncodedBytes(byteCount) - Integer.BYTES)) {
+            stripe.coveredBytes = byteCount;
+            stripe.sectorChecksums = new int[Math.ceilDiv(byteCount, SECTOR_BYTES)];
+            Arrays.setAll(stripe.sectorChecksums, _ -> buffer.getInt());
+            buffer.get(stripe.parity, 0, Math.min(byteCount, ROW_BYTES));
+        }
+        return stripe;
+    }
+
+    static int getEncodedBytes(int coveredBytes) {
+        return HEADER_BYTES
+                + Math.ceilDiv(coveredBytes, SECTOR_BYTES) * Integer.BYTES
+                + Math.min(coveredBytes, ROW_BYTES);
+    }
+
+    byte[] encodeStripe() {
+        var buffer = ByteBuffer.allocate(getEncodedBytes(coveredBytes));
+        buffer.putInt(0).putInt(FORMAT_VERSION).putInt(coveredBytes);
+        Arrays.stream(sectorChecksums).forEach(buffer::putInt);
+        buffer.put(parity, 0, buffer.remaining());
+        return buffer.putInt(0, computeChecksum(buffer.array(), Integer.BYTES, buffer.limit() - Integer.BYTES))
+                .array();
+    }
+
+    int getCoveredBytes() {
+        return coveredBytes;
+    }
+
+    /** Covers the next {@code byteCount} bytes, which {@code row} holds at their offsets in their row, between zeros. */
+    void appendBytes(byte[] row, int byteCount) {
+        int firstSector = coveredBytes / SECTOR_BYTES;
+        coveredBytes += byteCount;
+        sectorChecksums = Arrays.copyOf(sectorChecksums, Math.ceilDiv(coveredBytes, SECTOR_BYTES));
+        for (int sector = firstSector; sector < sectorChecksums.length; sector++) {
+            sectorChecksums[sector] ^= computeSectorChecksum(row, sector * SECTOR_BYTES % ROW_BYTES);
+        }
+        for (int index = 0; index < ROW_BYTES; index++) {
+            parity[index] ^= row[index];
+        }
+    }
+
+    /** {@code data} holds the covered bytes, and zeros up to the end of their last sector. */
+    BitSet findDamagedSectors(byte[] data) {
+        var damagedSectors = new BitSet();
+        for (int sector = 0; sector < sectorChecksums.length; sector++) {
+            damagedSectors.set(sector, computeSectorChecksum(data, sector * SECTOR_BYTES) != sectorChecksums[sector]);
+        }
+        return damagedSectors;
+    }
+
+    /** Restores {@code sector} in {@code data}, unless another sector of its column is damaged too. */
+    boolean tryRestoreSector(byte[] data, int sector) {
+        int sectorOffset = sector * SECTOR_BYTES;
+        int columnOffset = sectorOffset % ROW_BYTES;
+        byte[] restored = Arrays.copyOfRange(parity, columnOffset, columnOffset + SECTOR_BYTES);
+        for (int offset = columnOffset; offset < coveredBytes; offset += ROW_BYTES) {
+            for (int index = 0; offset != sectorOffset && index < SECTOR_BYTES; index++) {
+                restored[index] ^= data[offset + index];
+            }
+        }
+        boolean isRestored = computeSectorChecksum(restored, 0) == sectorChecksums[sector];
+        if (isRestored) {
+            System.arraycopy(restored, 0, data, sectorOffset, SECTOR_BYTES);
+        }
+        return isRestored;
+    }
+
+    private static int computeSectorChecksum(byte[] bytes, int offset) {
+        return computeChecksum(bytes, offset, SECTOR_BYTES) ^ ZERO_SECTOR_CHECKSUM;
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset, int length) {
+        var checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
+    }
+}
