@@ -1,5 +1,7 @@
 package io.twinsite.shard;
 
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
@@ -15,6 +17,7 @@ final class ShardPersistence {
     private final ShardStorage storage;
     private final MultiRaft raft;
     private final long maxWalBytes;
+ private final ClusterVersion clusterVersion;
     private long reportedBatchNumber;
 
     ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, long maxWalBytes) {
@@ -23,6 +26,7 @@ final class ShardPersistence {
         this.storage = environment.engine().getShard(shardIndex);
         this.raft = raft;
         this.maxWalBytes = maxWalBytes;
+ this.clusterVersion = environment.clusterVersion();
     }
 
     long getPendingWalBytes() {
@@ -45,6 +49,11 @@ final class ShardPersistence {
         log.reclaimSpace(this::compactLog);
     }
 
+    private boolean hasLeader(int partition) {
+        GroupStatus status = raft.getStatus(partition);
+        return status != null && status.leaderId() != 0;
+    }
+
     private void compactLog(int partition, long requestedIndex) {
         PartitionStorage partitionStorage = storage.getPartition(partition);
         long index = Math.min(requestedIndex, partitionStorage.getDurableIndex());
@@ -53,6 +62,10 @@ final class ShardPersistence {
         }
         if (wal.getDiskBytes() > maxWalBytes) {
             raft.forceCompactLog(partition, index);
+            // The entries of a blocked partition may be their only copy.
+            if (!hasLeader(partition) && log.getFirstIndex(partition) <= requestedIndex && clusterVersion.isActive(ClusterVersion.V2)) {
+                log.relocateEntries(partition);
+            }
         } else {
             raft.compactLog(partition, index);
         }

@@ -24,6 +24,7 @@ final class GroupIndex {
     private long lastTerm;
     private long lastTermStartIndex;
     private long lastLostIndex;
+    private long changeCount;
     private boolean isEndUncertain;
     private byte @Nullable [] state;
 
@@ -72,9 +73,25 @@ final class GroupIndex {
         isEndUncertain = isUncertain;
     }
 
+    /** Returns a number that rises with every change to the entries. */
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Replaces the entries and the base with those of {@code other}, which must not be used afterwards. */
+    void takeEntries(GroupIndex other) {
+        changeCount++;
+        termStarts.clear();
+        termStarts.addAll(other.termStarts);
+        cacheLastTerm();
+        addresses = other.addresses;
+        baseIndex = other.baseIndex;
+        lastIndex = other.lastIndex;
+        lastLostIndex = other.lastLostIndex;
+    }
+
     void appendLostEntry(long term, int segmentNumber) {
         appendEntry(lastIndex + 1, term, WalAddress.encodeAddress(segmentNumber, WalAddress.LOST_OFFSET));
-        lastLostIndex = lastIndex;
     }
 
     boolean containsEntry(long index) {
@@ -111,6 +128,10 @@ final class GroupIndex {
         }
         lastIndex = index;
         setAddress(index, address);
+        changeCount++;
+        if (WalAddress.getOffset(address) == WalAddress.LOST_OFFSET) {
+            lastLostIndex = index;
+        }
     }
 
     /** Moves the base to {@code index}, unless it is already higher. */
@@ -118,6 +139,7 @@ final class GroupIndex {
         if (index >= lastIndex) {
             resetEntries(index, term);
         } else if (index >= baseIndex) {
+ changeCount++;
             var firstEntry = new TermStart(index + 1, getTerm(index + 1));
             termStarts.subList(0, findTermStart(index + 1) + 1).clear();
             termStarts.addAll(0, List.of(new TermStart(index, term), firstEntry));
@@ -130,6 +152,7 @@ final class GroupIndex {
     }
 
     void resetEntries(long index, long term) {
+ changeCount++;
         lastLostIndex = 0;
         termStarts.clear();
         termStarts.add(new TermStart(index, term));

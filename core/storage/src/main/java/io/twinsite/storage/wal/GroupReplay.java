@@ -1,5 +1,7 @@
 package io.twinsite.storage.wal;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Rebuilds one group's index from its records. A lost commit may have held records of any group, and only the group's
  * later records can tell which.
@@ -18,12 +20,35 @@ final class GroupReplay {
     /** Whether the base has passed entries that the known state record may not account for. */
     private boolean isStateBehindBase;
 
+    /** The entries of an {@link EntryRelocation} that has not ended. */
+    private @Nullable GroupReplay copies;
+
     void recordLostCommit() {
         isEndUncertain = true;
         isStateUncertain = true;
+        if (copies != null) {
+            copies.recordLostCommit();
+        }
+    }
+
+    void replayCopy(long index, long term, long address) {
+        if (copies == null) {
+            copies = new GroupReplay();
+        }
+        copies.replayEntry(index, term, address);
+    }
+
+    void replayCopyEnd(long baseIndex, long baseTerm) {
+        if (copies != null) {
+            group.takeEntries(copies.group);
+            copies = null;
+            isEndUncertain = false;
+            replayCompact(baseIndex, baseTerm);
+        }
     }
 
     void replayEntry(long index, long term, long address) {
+ copies = null;
         boolean isContinuous = index > group.getBaseIndex() && index <= group.getLastIndex() + 1;
         if (isEndUncertain) {
             // Two logs with an entry of one term are equal up to that entry, and no other term lies between two such.
@@ -56,6 +81,7 @@ final class GroupReplay {
     }
 
     void replayReset(long index, long term) {
+ copies = null;
         isStateBehindBase |= isStateUncertain;
         isEndUncertain = false;
         recordBase(index, term);

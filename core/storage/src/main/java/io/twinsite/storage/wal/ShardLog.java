@@ -1,5 +1,7 @@
 package io.twinsite.storage.wal;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -22,8 +24,13 @@ public final class ShardLog {
     private final WriteAheadLog log;
     private final ArrayDeque<WalBatch> pendingBatches = new ArrayDeque<>();
     private final ArrayDeque<WalBatch> spareBatches = new ArrayDeque<>();
+    
+    /** By group ID, the {@link WriteAheadLog#countSegmentsOfNewWrites} at its last relocation. */
+    private final Map<Integer, Long> segmentCountsAtRelocation = new HashMap<>();
+
     private @Nullable GroupIndex[] groups = new GroupIndex[0];
     private WalBatch openBatch;
+    private @Nullable EntryRelocation relocation;
     private long durableBatchNumber;
     private long pendingBytes;
     private long spareBytes;
@@ -150,6 +157,9 @@ public final class ShardLog {
         while (!pendingBatches.isEmpty() && pendingBatches.element().isDurable()) {
             WalBatch batch = pendingBatches.remove();
             resolveAddresses(batch, ++durableBatchNumber);
+            if (relocation != null) {
+                relocation.onBatchDurable(durableBatchNumber, batch.getDurableAddress());
+            }
             pendingBytes -= batch.getSizeBytes();
             if (batch.isReusable() && spareBytes + batch.getCapacityBytes() <= MAX_SPARE_BYTES) {
                 spareBytes += batch.getCapacityBytes();
@@ -174,6 +184,7 @@ public final class ShardLog {
      * groups until that group is compacted.
      */
     public void reclaimSpace(CompactionHandler handler) {
+ continueRelocation();
         if (pendingBatches.isEmpty() && log.isRetirementDue()) {
             submitBatch();
         }
@@ -200,6 +211,24 @@ public final class ShardLog {
         }
     }
 
+    /**
+     * Starts to move the entries of a group that cannot compact out of their segments. Requires cluster version 2. Does
+     * nothing during another relocation, or until new writes have filled the log since the group's last one.
+     */
+    public void relocateEntries(int groupId) {
+        GroupIndex group = getGroup(groupId);
+        long segmentCount = log.countSegmentsOfNewWrites();
+        Long previousCount = segmentCountsAtRelocation.get(groupId);
+        boolean isDue = previousCount == null || segmentCount - previousCount >= log.getRetainedSegmentCount();
+        boolean hasDurableEnd = group.containsEntry(group.getLastIndex())
+                && !WalAddress.isPending(group.getAddress(group.getLastIndex()))
+                && !group.isEndUncertain();
+        if (relocation == null && isDue && hasDurableEnd) {
+            segmentCountsAtRelocation.put(groupId, segmentCount);
+            relocation = new EntryRelocation(groupId, group, log);
+        }
+    }
+
     /** Returns the oldest segment that the shard reads or would need after a crash. Thread-safe. */
     int getFirstRequiredSegment() {
         return firstRequiredSegment;
@@ -214,6 +243,15 @@ public final class ShardLog {
             groups = Arrays.copyOf(groups, groupId + 1);
         }
         groups[groupId] = group;
+    }
+
+    private void continueRelocation() {
+        if (relocation != null && relocation.hasEnded()) {
+            relocation = null;
+        }
+        if (relocation != null && relocation.addCopies(openBatch, getSubmittedBatchNumber() + 1)) {
+            submitBatch();
+        }
     }
 
     /** Moves the group out of the segments below {@code targetSegment}, and returns the first that it still needs. */

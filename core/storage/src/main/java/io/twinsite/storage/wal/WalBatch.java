@@ -15,6 +15,12 @@ final class WalBatch {
     private static final int STATE = 2;
     private static final int COMPACT = 3;
     private static final int RESET = 4;
+
+    // The records of an EntryRelocation, from cluster version 2.
+    private static final int COPY = 5;
+    private static final int LOST_COPY = 6;
+    private static final int COPY_END = 7;
+
     private static final int MAX_REUSABLE_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 128;
     private static final long NOT_DURABLE = -1;
@@ -43,6 +49,11 @@ final class WalBatch {
         default void visitCompact(int groupId, long index, long term) {}
 
         default void visitReset(int groupId, long index, long term) {}
+
+        /** {@code offset} is {@link WalAddress#LOST_OFFSET} for the copy of an unreadable entry. */
+        default void visitCopy(int groupId, long index, long term, int offset) {}
+
+        default void visitCopyEnd(int groupId, long baseIndex, long baseTerm) {}
     }
 
     WalBatch(int shardIndex) {
@@ -62,6 +73,12 @@ final class WalBatch {
                 case STATE -> visitor.visitState(groupId, reader.readBytes());
                 case COMPACT -> visitor.visitCompact(groupId, reader.readVarLong(), reader.readVarLong());
                 case RESET -> visitor.visitReset(groupId, reader.readVarLong(), reader.readVarLong());
+                case COPY -> {
+                    visitor.visitCopy(groupId, reader.readVarLong(), reader.readVarLong(), reader.skipBytes(1));
+                    reader.skipBytes(reader.readInt());
+                }
+                case LOST_COPY -> visitor.visitCopy(groupId, reader.readVarLong(), reader.readVarLong(), WalAddress.LOST_OFFSET);
+                case COPY_END -> visitor.visitCopyEnd(groupId, reader.readVarLong(), reader.readVarLong());
                 default -> throw new CorruptionException("unknown write-ahead log record: recordType=" + recordType);
             }
         }
@@ -76,10 +93,25 @@ final class WalBatch {
         }
         entryLocators[entryLocatorCount++] = (long) groupId << Integer.SIZE | offset;
         entryLocators[entryLocatorCount++] = index;
-        records.writeByte(type);
-        records.writeInt(payload.length);
-        records.writeRaw(payload, 0, payload.length);
+        addPayload(type, payload);
         return offset;
+    }
+
+    /** Returns the offset that {@link RecordVisitor#visitCopy} reports for the new record. */
+    int addCopy(int groupId, long index, WalEntry entry) {
+        addIndexRecord(COPY, groupId, index, entry.term());
+        int offset = records.getSize();
+        addPayload(entry.type(), entry.payload());
+        return offset;
+    }
+
+    void addLostCopy(int groupId, long index, long term) {
+        addIndexRecord(LOST_COPY, groupId, index, term);
+    }
+
+    /** Must be in the batch of the last copy, so that no damage takes that alone. */
+    void addCopyEnd(int groupId, long baseIndex, long baseTerm) {
+        addIndexRecord(COPY_END, groupId, baseIndex, baseTerm);
     }
 
     void addState(int groupId, byte[] state) {
@@ -147,6 +179,12 @@ final class WalBatch {
         records.clear();
         entryLocatorCount = 0;
         durableAddress = NOT_DURABLE;
+    }
+
+    private void addPayload(int type, byte[] payload) {
+        records.writeByte(type);
+        records.writeInt(payload.length);
+        records.writeRaw(payload, 0, payload.length);
     }
 
     private void addIndexRecord(int recordType, int groupId, long index, long term) {

@@ -122,6 +122,19 @@ final class WalRecovery implements WalBatch.RecordVisitor {
         getGroup(groupId).replayReset(index, term);
     }
 
+    @Override
+    public void visitCopy(int groupId, long index, long term, int offset) {
+        long address = offset == WalAddress.LOST_OFFSET
+                ? WalAddress.encodeAddress(WalAddress.getSegmentNumber(commitAddress), offset)
+                : commitAddress + offset;
+        getGroup(groupId).replayCopy(index, term, address);
+    }
+
+    @Override
+    public void visitCopyEnd(int groupId, long baseIndex, long baseTerm) {
+        getGroup(groupId).replayCopyEnd(baseIndex, baseTerm);
+    }
+
     private GroupReplay getGroup(int groupId) {
         return groups.computeIfAbsent(groupId, _ -> {
             var group = new GroupReplay();

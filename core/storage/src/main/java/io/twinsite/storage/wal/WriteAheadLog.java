@@ -1,5 +1,6 @@
 package io.twinsite.storage.wal;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
@@ -39,7 +40,8 @@ public final class WriteAheadLog implements AutoCloseable {
     private final List<ShardLog> shards = new ArrayList<>();
     private final Queue<WalBatch> submittedBatches = new ConcurrentLinkedQueue<>();
     private final List<WalBatch> commitBatches = new ArrayList<>();
-    private volatile WalSegment activeSegment;
+    private final AtomicLong relocatedBytes = new AtomicLong();
+ private volatile WalSegment activeSegment;
     private volatile int segmentCountLimit = Integer.MAX_VALUE;
     private volatile boolean isWaitingForSpace;
     private long commitAddress;
@@ -192,6 +194,15 @@ public final class WriteAheadLog implements AutoCloseable {
 
     int getActiveSegmentNumber() {
         return activeSegment.getNumber();
+    }
+
+    void addRelocatedBytes(long byteCount) {
+        relocatedBytes.addAndGet(byteCount);
+    }
+
+    /** Counts the segments started so far, less those of relocations, which may fill only half of each. */
+    long countSegmentsOfNewWrites() {
+        return getActiveSegmentNumber() - 2 * relocatedBytes.get() / options.segmentBytes();
     }
 
     /** Starts caching {@code address} if needed, and returns whether a read would wait for that. */
