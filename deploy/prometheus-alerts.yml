@@ -191,6 +191,13 @@ groups:
           summary: "{{ $labels.node }} has set a corrupt engine aside; its disk may be failing."
           runbook: docs/runbook.md#data_damaged
 
+      - alert: TwinsiteWritesSalvaged
+        expr: twinsite_salvaged_files > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has saved writes that a recovery may have dropped."
+          runbook: docs/runbook.md#writes_salvaged
+
       - alert: TwinsiteDataLost
         expr: max by (site) (twinsite_lost_records) > 0
         for: 1m

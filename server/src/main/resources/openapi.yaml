@@ -654,6 +654,7 @@ components:
             - disk_full
             - data_damaged
             - data_lost
+            - writes_salvaged
             - scrub_overdue
         site: { type: string }
         message: { type: string }
@@ -809,6 +810,7 @@ components:
         damaged_replica_count: { type: integer }
         repaired_replica_count: { type: integer, format: int64 }
         quarantined_data: { type: boolean, description: Whether the data directory holds a corrupt engine that a start set aside. }
+        salvaged_file_count: { type: integer, description: Files with writes that a recovery removed from this node. }
         scrubs: { type: array, items: { $ref: "#/components/schemas/ScrubStatus" } }
     ScrubStatus:
       type: object

@@ -153,6 +153,7 @@ final class NodeServer {
                         random,
                         storage.getWal().getLog(),
                         storage.getEngine(),
+                        storage.getSalvage(),
                         dictionaries,
                         transport,
                         leaders,

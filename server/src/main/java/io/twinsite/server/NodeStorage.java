@@ -32,6 +32,7 @@ public final class NodeStorage {
     private final WalService wal;
     private final WalScrubber walScrubber;
     private final StorageEngine engine;
+    private final SalvageDirectory salvage;
 
     private NodeStorage(DataDirectory directory, NodeConfig config) {
         this.config = config;
@@ -54,6 +55,7 @@ public final class NodeStorage {
             wal.close();
             throw e;
         }
+        salvage = new SalvageDirectory(config.dataDirectory().resolve("salvage"));
         walScrubber = wal.getLog().createScrubber();
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofVirtual().name("scrub-log").factory())
@@ -108,6 +110,10 @@ public final class NodeStorage {
 
     public boolean hasQuarantinedData() {
         return directory.hasQuarantinedData();
+    }
+
+    public SalvageDirectory getSalvage() {
+        return salvage;
     }
 
     public long getEngineBytes() {

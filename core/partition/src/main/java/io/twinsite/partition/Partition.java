@@ -14,10 +14,13 @@ import io.twinsite.partition.recovery.FirstHandshake;
 import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.partition.salvage.SalvageStore;
+import io.twinsite.partition.salvage.WriteSalvage;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Snapshots;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.raft.Salvage;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.raft.StateMachine;
@@ -169,6 +172,16 @@ public final class Partition implements StateMachine {
     @Override
     public SnapshotImport importSnapshot(long index) {
         return snapshots.importSnapshot();
+    }
+
+    @Override
+    public boolean resumeImport(SnapshotImport.Listener listener) {
+        return snapshots.resumeImport(listener);
+    }
+
+    /** Starts to save the writes that the other site has not acknowledged. */
+    public Salvage startSalvage(SalvageStore store) {
+        return new WriteSalvage(state, store);
     }
 
     @Override

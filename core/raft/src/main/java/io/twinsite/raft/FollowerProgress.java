@@ -182,6 +182,8 @@ final class FollowerProgress {
             case SnapshotProgress progress -> {
                 if (snapshot != null) {
                     snapshot.onProgress(progress);
+                } else if (state == State.PROBING) {
+                    recordProgress();
                 }
             }
             case SnapshotAborted(long snapshotId) -> {

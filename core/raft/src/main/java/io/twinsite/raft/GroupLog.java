@@ -131,11 +131,26 @@ final class GroupLog {
     /** Returns null if the entry is not cached, and is damaged, is still loading or {@code readBackBytes} is spent. */
     @Nullable
     LogEntry tryReadEntry(long index, Budget readBackBytes) {
+        return canReadEntry(index, readBackBytes) ? readEntry(index, readBackBytes) : null;
+    }
+
+    boolean canReadEntry(long index) {
+        return canReadEntry(index, shard.readBackBytes);
+    }
+
+    /** Returns null if the entry is damaged. Requires {@link #canReadEntry}. */
+    @Nullable
+    LogEntry readEntry(long index) {
+        return readEntry(index, shard.readBackBytes);
+    }
+
+    private boolean canReadEntry(long index, Budget readBackBytes) {
+        return isCached(index) || (readBackBytes.isAvailable() && !store.prefetchEntry(groupId, index));
+    }
+
+    private @Nullable LogEntry readEntry(long index, Budget readBackBytes) {
         if (isCached(index)) {
             return getCachedEntry(index);
-        }
-        if (!readBackBytes.isAvailable() || store.prefetchEntry(groupId, index)) {
-            return null;
         }
         LogEntry entry = store.readEntry(groupId, index);
         if (entry == null) {

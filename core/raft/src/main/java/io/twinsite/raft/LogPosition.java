@@ -5,7 +5,7 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 
 /** Identifies a log entry. The natural order is Raft's "more up to date" relation. */
-record LogPosition(long term, long index) implements Comparable<LogPosition> {
+public record LogPosition(long term, long index) implements Comparable<LogPosition> {
     static final LogPosition ZERO = new LogPosition(0, 0);
 
     /** Bounds decoded terms and indexes, so that arithmetic on them cannot overflow. */

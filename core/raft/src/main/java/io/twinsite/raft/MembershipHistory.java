@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -42,11 +43,14 @@ record MembershipHistory(MembershipRecord committed, List<MembershipRecord> pend
         return members;
     }
 
-    /** Adds those of {@code records} that the committed record does not supersede. */
+    /** Adds those of {@code records} that are new, and that the committed record does not supersede. */
     MembershipHistory addPending(List<MembershipRecord> records) {
         return new MembershipHistory(
                         committed,
-                        Stream.concat(pending.stream(), records.stream()).toList())
+                        Stream.concat(pending.stream(), records.stream())
+                                .distinct()
+                                .sorted(Comparator.comparing(MembershipRecord::position))
+                                .toList())
                 .withCommitted(committed);
     }
 

@@ -45,6 +45,7 @@ sealed interface Message {
     /**
      * Describes the sender's durable log and memberships.
      *
+     * @param isRecovering also set while the sender's memberships may lack that of a lost entry
      * @param isAuthoritative whether the sender leads, or its present process has just bootstrapped the group. An old
      *     disk cannot cause either.
      */

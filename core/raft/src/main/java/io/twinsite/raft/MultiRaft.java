@@ -221,12 +221,11 @@ public final class MultiRaft {
 
     /**
      * Makes this replica's log authoritative and {@code survivors} the voters. Committed entries that it lacks are lost.
-     * Every other replica, including one that returns later, discards its data when it hears of the recovery, and the
+     * Every other replica, including one that returns later, discards its data after a {@link Salvage}, and the
      * group serves once a quorum of the survivors is rebuilt.
      *
      * <p>Call on one survivor only: the one whose status has the highest {@code (historyId, lastTerm, lastIndex)}.
-     *
-     * @throws IllegalStateException while the replica is making an imported snapshot durable
+     * The recovery waits while that replica installs a snapshot or saves its own writes.
      */
     public void forceRecovery(int groupId, List<Integer> survivors) {
         openGroup(groupId).forceRecovery(survivors);

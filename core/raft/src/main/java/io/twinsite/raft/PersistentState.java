@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's state record. It holds no vote, because a restarted replica never votes in the term it recovers into.
@@ -11,6 +12,7 @@ import io.twinsite.model.MalformedDataException;
  * @param isInitialized see {@link DiskState}
  * @param isClearPending whether a crash could still restore state machine contents that were discarded
  * @param memberships may list a pending entry that is not in the log, because the record is written first
+ * @param damagedLogEnd see {@link Replica#getDamagedLogEnd}; an optional suffix, which releases before 0.2.0 ignore
  */
 record PersistentState(
         long historyId,
@@ -18,9 +20,10 @@ record PersistentState(
         long bootstrapTerm,
         boolean isInitialized,
         boolean isClearPending,
-        MembershipHistory memberships) {
+        MembershipHistory memberships,
+        @Nullable LogPosition damagedLogEnd) {
     static final PersistentState INITIAL =
-            new PersistentState(Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN);
+            new PersistentState(Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN, null);
     private static final int FORMAT_VERSION = 2;
 
     byte[] encode() {
@@ -32,6 +35,9 @@ record PersistentState(
         writer.writeBoolean(isInitialized);
         writer.writeBoolean(isClearPending);
         memberships.writeTo(writer);
+        if (damagedLogEnd != null) {
+            damagedLogEnd.writeTo(writer);
+        }
         return writer.toByteArray();
     }
 
@@ -48,6 +54,7 @@ record PersistentState(
                 LogPosition.readCounter(reader),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                MembershipHistory.readFrom(reader));
+                MembershipHistory.readFrom(reader),
+                reader.hasRemaining() ? LogPosition.readFrom(reader) : null);
     }
 }

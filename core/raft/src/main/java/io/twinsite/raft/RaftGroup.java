@@ -18,9 +18,13 @@ final class RaftGroup implements ReplicatedLog {
     final Election election;
     private final RaftContext shard;
     private final LocalRebuild localRebuild;
+    private final SalvageRunner salvage;
     private final Runnable progressListener = this::onLogProgress;
     private @Nullable Leader leader;
     private @Nullable Long firstFollowedMillis;
+
+    /** The membership of a forced recovery that waits for an import or a salvage. */
+    private @Nullable Membership forcedMembership;
 
     /** Whether a bootstrap is not yet durable. Until it is, its term must not reach another replica. */
     private boolean isAwaitingSync;
@@ -34,6 +38,8 @@ final class RaftGroup implements ReplicatedLog {
         this.follower = new Follower(replica, recovery);
         this.localRebuild = new LocalRebuild(replica, follower.snapshots);
         this.election = new Election(replica, recovery, this::becomeLeader);
+        this.salvage = new SalvageRunner(replica);
+        follower.snapshots.resumeImport();
         markDirty();
     }
 
@@ -110,8 +116,16 @@ final class RaftGroup implements ReplicatedLog {
         shard.dirtyGroups.add(replica.groupId);
     }
 
+    /** Returns whether the replica ignores all messages while it installs a snapshot or saves its writes. */
+    boolean isSuspended() {
+        return follower.snapshots.isFinishing() || salvage.isRunning();
+    }
+
     void receive(Peer sender, Envelope envelope) {
-        if (isAwaitingSync || follower.snapshots.isFinishing()) {
+        if (follower.snapshots.isFinishing() && envelope.message() instanceof Message.Append) {
+            follower.snapshots.reportFinishing(sender);
+        }
+        if (isAwaitingSync || isSuspended()) {
             return;
         }
         markDirty();
@@ -148,15 +162,21 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     private void joinHistory(Peer sender, Envelope envelope) {
-        resetReplica();
-        election.forgetVote();
-        replica.replaceHistory(envelope.historyId());
-        receiveMessage(sender, envelope.term(), envelope.message());
+        resetReplica(() -> {
+            election.forgetVote();
+            replica.replaceHistory(envelope.historyId());
+        });
+        if (!salvage.isRunning()) {
+            receiveMessage(sender, envelope.term(), envelope.message());
+        }
     }
 
     private void receiveMessage(Peer sender, long term, Message message) {
         if (term > replica.getTerm()) {
             advanceTerm(term);
+        }
+        if (salvage.isRunning()) {
+            return;
         }
         boolean isValidInAnyTerm = message instanceof ReportRequest
                 || (message instanceof Report && RecoveryEpochs.isSameEpoch(term, replica.getTerm()));
@@ -183,7 +203,9 @@ final class RaftGroup implements ReplicatedLog {
 
     /** Runs the timers, and returns whether the group needs further ticks. */
     boolean tick() {
-        if (isAwaitingSync) {
+        salvage.tick();
+        continueForcedRecovery();
+        if (isAwaitingSync || isSuspended()) {
             return true;
         }
         if (replica.hasApplicableEntries() && !tryDelayApply()) {
@@ -227,7 +249,7 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     void compactLog(long durableIndex, boolean isForced) {
-        if (replica.isMembershipUncertain()) {
+        if (replica.isMembershipUncertain() || salvage.isRunning()) {
             return;
         }
         // Without a leader to replace the state, the unapplied entries may be the last copy.
@@ -239,15 +261,29 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     void forceRecovery(List<Integer> survivors) {
-        Membership membership = Bootstrap.createMembership(replica, survivors);
-        if (follower.snapshots.isFinishing()) {
-            throw new IllegalStateException("a snapshot import is finishing, try again: groupId=" + replica.groupId);
+        forcedMembership = Bootstrap.createMembership(replica, survivors);
+        continueForcedRecovery();
+        markDirty();
+    }
+
+    private void continueForcedRecovery() {
+        Membership membership = forcedMembership;
+        if (membership == null || isSuspended()) {
+            return;
         }
-        forgetLeader(0);
-        follower.snapshots.abortImport();
+        leaveRoles();
         if (replica.isDamaged()) {
-            replica.abandonRepair();
+            salvage.saveWrites(() -> {
+                replica.abandonRepair();
+                startEpoch(membership);
+            });
+        } else {
+            startEpoch(membership);
         }
+    }
+
+    private void startEpoch(Membership membership) {
+        forcedMembership = null;
         Bootstrap.startEpoch(replica, membership);
         completeBootstrap();
     }
@@ -386,18 +422,29 @@ final class RaftGroup implements ReplicatedLog {
     private void advanceTerm(long term) {
         forgetLeader(0);
         election.abandonCampaign();
-        if (!RecoveryEpochs.isSameEpoch(term, replica.getTerm())) {
+        if (RecoveryEpochs.isSameEpoch(term, replica.getTerm())) {
+            replica.setTerm(term);
+        } else {
             // A forced recovery elsewhere may have dropped entries that this replica has applied.
-            resetReplica();
+            resetReplica(() -> replica.setTerm(term));
         }
-        replica.setTerm(term);
     }
 
-    private void resetReplica() {
+    /** Discards the data, and then runs {@code onDiscarded}, once the writes that only this replica may hold are saved. */
+    private void resetReplica(Runnable onDiscarded) {
+        leaveRoles();
+        salvage.saveWrites(() -> {
+            forcedMembership = null; // It was planned for the discarded data.
+            recovery.markDiskUnverified();
+            discardData();
+            onDiscarded.run();
+        });
+    }
+
+    private void leaveRoles() {
         forgetLeader(0);
         election.abandonCampaign();
-        recovery.markDiskUnverified();
-        discardData();
+        follower.snapshots.abortImport();
     }
 
     private void discardData() {

@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The owner of a {@link MultiRaft}. Callbacks run on its thread and must not call its mutating methods. */
 public interface RaftHost {
@@ -28,6 +29,11 @@ public interface RaftHost {
 
     /** Reports that a state machine must not be used until it is cleared or replaced. Its leadership ends with this turn. */
     default void onStateDamaged(int groupId, String cause) {}
+
+    /** Starts to save what a replica must discard although it may be committed. Returns null to save nothing. */
+    default @Nullable Salvage startSalvage(int groupId) {
+        return null;
+    }
 
     /** Reports a newly committed membership, which need not contain the local node. */
     default void onMembershipChanged(int groupId, Membership membership) {}

@@ -54,6 +54,11 @@ public interface RaftLogStore {
         return false;
     }
 
+    /** Returns the last entry that is known to have been stored, which damage before it may have removed from the log. */
+    default LogPosition getLastKnownPosition(int groupId) {
+        return new LogPosition(getTerm(groupId, getLastIndex(groupId)), getLastIndex(groupId));
+    }
+
     /** Writes {@code entry} at {@code index} in [firstIndex, lastIndex + 1] and discards every later entry. */
     void appendEntry(int groupId, long index, LogEntry entry);
 

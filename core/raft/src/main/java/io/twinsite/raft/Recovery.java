@@ -5,6 +5,7 @@ import io.twinsite.raft.Message.ReportRequest;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The restarted-replica rule. An old copy of a disk looks like a good one, so after every boot a replica neither votes
@@ -90,14 +91,33 @@ final class Recovery {
 
     void sendReport(Peer peer) {
         MembershipHistory memberships = replica.getMemberships().withCommitted(replica.getCommittedRecord());
+        LogPosition unmatchedEnd = findUnmatchedLogEnd();
         replica.sendWhenDurable(
                 peer,
                 new Report(
-                        replica.log.getLastPosition(),
+                        unmatchedEnd == null ? replica.log.getLastPosition() : unmatchedEnd,
                         memberships,
-                        isExcludedFromLogFloor() ? DiskState.UNINITIALIZED : replica.getDiskState(),
-                        isRecovering,
+                        unmatchedEnd == null ? replica.getDiskState() : DiskState.INITIALIZED,
+                        isRecovering || replica.isMembershipUncertain(),
                         isAuthoritative.getAsBoolean()));
+    }
+
+    /**
+     * Returns how far this voter's log reached before damage took its end, unless another voter has reported a log that
+     * reaches as far. The others must not elect a shorter log, because an old disk may have forgotten its acknowledgements.
+     */
+    @Nullable
+    LogPosition findUnmatchedLogEnd() {
+        LogPosition end = replica.getDamagedLogEnd();
+        if (end == null || !replica.getMemberships().getLatest().isVoter(shard.nodeId)) {
+            return null;
+        }
+        LogPosition floor = reports.computeLogFloor();
+        if (replica.getAppliedIndex() > Math.max(end.index(), floor.index())) {
+            // The term of the last applied entry was lost with it, and is at most the current one.
+            return new LogPosition(replica.getTerm(), replica.getAppliedIndex());
+        }
+        return end.isAfter(floor) ? end : null;
     }
 
     /** Handles a report. Unless it is of another history, this replica has already adopted its term. */
@@ -106,6 +126,10 @@ final class Recovery {
         reports.putReport(senderId, historyId, report);
         if (!replica.isForeignHistory(historyId) && isOfCurrentEpoch(report.memberships())) {
             replica.adoptCommitted(report.memberships().committed());
+            if (replica.isMembershipUncertain() && !report.isRecovering()) {
+                replica.recoverLostMemberships(
+                        report.last(), report.memberships().pending());
+            }
         }
         List<Integer> missingNodes = reports.findMissingNodes();
         if (!previouslyRequired.containsAll(missingNodes)) {
@@ -149,17 +173,6 @@ final class Recovery {
                 || isBlockedAsSoleMember()
                 || reports.isMajorityLost()
                 || (isRecovering && reports.hasNewerHistory());
-    }
-
-    /**
-     * Returns whether the others must not wait for this log, because this replica cannot supply it. With a membership that
-     * no report has confirmed it cannot campaign, but its log stays in the floor while no other reaches its applied index.
-     */
-    private boolean isExcludedFromLogFloor() {
-        return replica.lacksEntry()
-                || (replica.isMembershipUncertain()
-                        && reports.findMissingNodes().isEmpty()
-                        && reports.computeLogFloor().index() >= replica.getAppliedIndex());
     }
 
     private boolean canRecoverByReports() {

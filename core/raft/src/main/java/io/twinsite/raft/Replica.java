@@ -35,6 +35,9 @@ final class Replica {
     private @Nullable String damage;
 
     private boolean isStateUnreadable;
+    private boolean isImporting;
+    private boolean areLostMembershipsKnown;
+    private @Nullable LogPosition damagedLogEnd;
 
     Replica(int groupId, RaftContext shard, StateMachine stateMachine) {
         this.groupId = groupId;
@@ -50,7 +53,9 @@ final class Replica {
         this.memberships = state.memberships().retainPending(this::isInLog);
         this.commitIndex = log.getBaseIndex();
         this.appliedIndex = stateMachine.getAppliedIndex();
+        this.damagedLogEnd = state.damagedLogEnd();
         if (shard.logStore.isLogEndUncertain(groupId)) {
+            damagedLogEnd = isInitialized ? shard.logStore.getLastKnownPosition(groupId) : damagedLogEnd;
             isInitialized = false;
             writeState();
         }
@@ -100,7 +105,28 @@ final class Replica {
 
     /** Returns whether a lost entry may hold a membership that this replica does not know. A report resolves that. */
     boolean isMembershipUncertain() {
-        return memberships.committed().position().index() < log.getLostIndex();
+        return !areLostMembershipsKnown && memberships.committed().position().index() < log.getLostIndex();
+    }
+
+    /** Takes the memberships of the lost entries from a log that ends at {@code otherLast}, if that provably has them. */
+    void recoverLostMemberships(LogPosition otherLast, List<MembershipRecord> otherPending) {
+        // Two logs with an entry of one term are equal up to the earlier of those entries.
+        long matchIndex = log.findPossibleMatch(otherLast);
+        if (matchIndex >= Math.max(log.getLostIndex(), log.getBaseIndex())
+                && log.hasEntry(otherLast.term(), matchIndex)) {
+            setMemberships(memberships.addPending(otherPending).retainPending(this::isInLog));
+            advanceCommitIndex(commitIndex);
+            areLostMembershipsKnown = true;
+        }
+    }
+
+    /**
+     * Returns the last entry that this replica is known to have held before damage took the end of its log, or null
+     * if there was no such damage or a leader has since continued the log.
+     */
+    @Nullable
+    LogPosition getDamagedLogEnd() {
+        return damagedLogEnd;
     }
 
     /** Returns whether neither the log nor the state machine can supply one of the entries. */
@@ -165,15 +191,24 @@ final class Replica {
         });
     }
 
-    /** Discards the state machine's contents and starts to replace them. */
+    /** Suspends applying until {@link #completeImport} or {@link #abandonImport}. */
     SnapshotImport beginImport(long index) {
-        appliedIndex = 0;
+        isImporting = true;
         return stateMachine.importSnapshot(index);
     }
 
-    /** Continues after a snapshot that has become durable, with the log if that contains its position. */
-    void completeImport(LogPosition position) {
-        if (log.hasEntry(position)) {
+    /** See {@link StateMachine#resumeImport}. */
+    boolean resumeImport(SnapshotImport.Listener listener) {
+        isImporting = stateMachine.resumeImport(listener);
+        return isImporting;
+    }
+
+    /** Continues after a snapshot that has become durable, with the log unless that lacks its {@code position}. */
+    void completeImport(@Nullable LogPosition position) {
+        isImporting = false;
+        if (position == null) {
+            appliedIndex = stateMachine.getAppliedIndex();
+        } else if (log.hasEntry(position)) {
             appliedIndex = position.index();
             advanceCommitIndex(appliedIndex);
         } else {
@@ -181,6 +216,14 @@ final class Replica {
         }
         completeRepair();
         detectMissingEntries();
+    }
+
+    void abandonImport() {
+        isImporting = false;
+        if (stateMachine.getAppliedIndex() == 0) {
+            appliedIndex = 0;
+            detectMissingEntries();
+        }
     }
 
     /** Keeps only what a damaged replica can use without a snapshot. Committed entries may be lost. */
@@ -209,6 +252,7 @@ final class Replica {
     }
 
     void setInitialized(boolean isNowInitialized) {
+        forgetDamagedLogEnd();
         if (isInitialized != isNowInitialized) {
             isInitialized = isNowInitialized;
             writeState();
@@ -254,6 +298,7 @@ final class Replica {
         }
         boolean isOverwrite = index <= log.getLastIndex();
         log.appendEntry(index, entry);
+        forgetDamagedLogEnd();
         if (isOverwrite) {
             setMemberships(memberships.retainPending(this::isInLog));
         }
@@ -337,6 +382,7 @@ final class Replica {
         // The committed position outlives the log: this replica never votes for a log that ends before it.
         setMemberships(memberships.withCommitted(getCommittedRecord()));
         log.resetTo(base);
+        forgetDamagedLogEnd();
         commitIndex = base.index();
         appliedIndex = base.index();
         setMemberships(memberships.retainPending(this::isInLog));
@@ -363,7 +409,7 @@ final class Replica {
     }
 
     private boolean canApplyThrough(long maxIndex) {
-        return appliedIndex < Math.min(commitIndex, maxIndex) && damage == null;
+        return appliedIndex < Math.min(commitIndex, maxIndex) && damage == null && !isImporting;
     }
 
     private void completeInterruptedWrites(PersistentState state) {
@@ -381,6 +427,13 @@ final class Replica {
         detectMissingEntries();
         if (log.hasEntry(memberships.committed().position())) {
             advanceCommitIndex(memberships.committed().position().index());
+        }
+    }
+
+    private void forgetDamagedLogEnd() {
+        if (damagedLogEnd != null) {
+            damagedLogEnd = null;
+            writeState();
         }
     }
 
@@ -441,8 +494,8 @@ final class Replica {
     }
 
     private void writeState() {
-        var state =
-                new PersistentState(historyId, term, bootstrapTerm, isInitialized, pendingClearCount > 0, memberships);
+        var state = new PersistentState(
+                historyId, term, bootstrapTerm, isInitialized, pendingClearCount > 0, memberships, damagedLogEnd);
         shard.logStore.putState(groupId, state.encode());
         shard.durability.recordWrite();
     }

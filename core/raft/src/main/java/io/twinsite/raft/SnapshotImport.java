@@ -4,13 +4,16 @@ package io.twinsite.raft;
 public interface SnapshotImport {
     void writeChunk(byte[] chunk);
 
-    /**
-     * Completes the import.
-     *
-     * @param onDurable to run on the shard's thread, during this call or later, once the state survives a crash
-     */
-    void finish(Runnable onDurable);
+    /** Replaces the state. {@code listener} runs on the shard's thread, during this call or later. */
+    void finish(Listener listener);
 
-    /** Leaves the state machine empty, with applied index 0. Never called after {@link #finish}. */
+    /** Leaves the old state, or none. Never called after {@link #finish}. */
     void abort();
+
+    /** Receives the outcome of {@link #finish}. */
+    @FunctionalInterface
+    interface Listener {
+        /** Signals that the snapshot survives a crash, or else that the state machine has its old state or none. */
+        void onImportEnded(boolean isInstalled);
+    }
 }

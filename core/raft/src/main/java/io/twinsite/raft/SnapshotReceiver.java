@@ -9,26 +9,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Imports a snapshot into a replica whose log the leader can no longer extend.
  *
- * <p>The log is discarded when the import begins. That is safe because the snapshot's last entry was committed without
- * this replica, and it makes an interrupted import equal to an empty replica that knows the committed position. The
- * state machine is discarded only once that is durable: an empty one beside the old log would count as a lost disk.
- *
- * <p>A damaged replica keeps its log, because commits may have counted on it. A leader offers a snapshot to a replica
- * with data only after its {@link StateVerification}.
+ * <p>The log stays until the snapshot is durable, and the state machine stages the chunks. An interrupted transfer
+ * therefore leaves the replica as it was.
  */
 final class SnapshotReceiver {
     private static final class Transfer {
         final SnapshotOffer offer;
         final long term;
-        final boolean isRepair;
+
         long receivedChunkCount;
 
-        /** Null until the log is durably discarded. */
+        /** Null until earlier writes are durable, because one of them may still clear the state machine. */
         @Nullable
         SnapshotImport target;
 
-        Transfer(SnapshotOffer offer, long term, boolean isRepair) {
-            this.isRepair = isRepair;
+        Transfer(SnapshotOffer offer, long term) {
             this.offer = offer;
             this.term = term;
         }
@@ -36,15 +31,28 @@ final class SnapshotReceiver {
 
     private final Replica replica;
     private final RaftContext shard;
-    private final Runnable onInstalled;
+    private final Runnable onImportEnded;
     private @Nullable Transfer transfer;
+    private @Nullable SnapshotProgress lastProgress;
     private boolean isFinishing;
     private long lastProgressMillis;
 
-    SnapshotReceiver(Replica replica, Runnable onInstalled) {
+    SnapshotReceiver(Replica replica, Runnable onImportEnded) {
         this.replica = replica;
         this.shard = replica.shard;
-        this.onInstalled = onInstalled;
+        this.onImportEnded = onImportEnded;
+    }
+
+    /** Continues an import that a crash interrupted after its last chunk. Its position is unknown, so the log stays. */
+    void resumeImport() {
+        isFinishing = replica.resumeImport(isInstalled -> endImport(isInstalled, null));
+    }
+
+    /** Keeps a leader that probes during a long {@link SnapshotImport#finish} from compacting the entries after it. */
+    void reportFinishing(Peer leader) {
+        if (lastProgress != null) {
+            replica.send(leader, lastProgress);
+        }
     }
 
     /** Returns whether the state machine is making an import durable, during which it must not be called. */
@@ -71,10 +79,12 @@ final class SnapshotReceiver {
         }
         shard.snapshotImports.acquire(1);
         replica.adoptCommitted(offer.committed());
-        if (!replica.isDamaged()) {
-            replica.resetLog(LogPosition.ZERO);
+        LogPosition position = offer.position();
+        if (position.index() <= replica.log.getLastIndex() && !replica.log.hasEntry(position)) {
+            // After a crash, a forced recovery could otherwise apply these uncommitted entries to the snapshot.
+            var _ = replica.tryTruncateLog(position.index());
         }
-        var newTransfer = new Transfer(offer, replica.getTerm(), replica.isDamaged());
+        var newTransfer = new Transfer(offer, replica.getTerm());
         transfer = newTransfer;
         lastProgressMillis = shard.getNowMillis();
         shard.durability.runWhenDurable(() -> {
@@ -105,7 +115,8 @@ final class SnapshotReceiver {
                 target.writeChunk(chunk.data());
             }
         }
-        replica.send(leader, new SnapshotProgress(chunk.snapshotId(), current.receivedChunkCount));
+        lastProgress = new SnapshotProgress(chunk.snapshotId(), current.receivedChunkCount);
+        replica.send(leader, lastProgress);
     }
 
     /** Aborts a stalled import, and returns whether one is still running. */
@@ -122,12 +133,13 @@ final class SnapshotReceiver {
         }
         if (transfer.target != null) {
             transfer.target.abort();
+            replica.abandonImport();
         }
-        boolean isRepair = transfer.isRepair;
+
         transfer = null;
         shard.snapshotImports.release(1);
         // A crash could still restore the state from before the import, which a later removal must not leave behind.
-        if (!isRepair) {
+        if (!replica.hasData()) {
             replica.discardData();
         }
     }
@@ -137,10 +149,16 @@ final class SnapshotReceiver {
         isFinishing = true;
         // Releasing the slot now lets many imports share one flush of the engine.
         shard.snapshotImports.release(1);
-        target.finish(() -> {
-            isFinishing = false;
+        target.finish(isInstalled -> endImport(isInstalled, position));
+    }
+
+    private void endImport(boolean isInstalled, @Nullable LogPosition position) {
+        isFinishing = false;
+        if (isInstalled) {
             replica.completeImport(position);
-            onInstalled.run();
-        });
+        } else {
+            replica.abandonImport();
+        }
+        onImportEnded.run();
     }
 }

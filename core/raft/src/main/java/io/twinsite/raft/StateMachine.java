@@ -24,10 +24,15 @@ public interface StateMachine {
     SnapshotExport exportSnapshot();
 
     /**
-     * Discards the state and starts to replace it with a snapshot taken at {@code index}. No other method is called
-     * until the import is aborted or durable. A crash before then leaves the old state, no state or the whole snapshot.
+     * Starts to receive a snapshot taken at {@code index}. The state should stay until that is complete and durable, and
+     * is otherwise discarded during this call. Nothing is applied, exported or cleared until the import ends.
      */
     SnapshotImport importSnapshot(long index);
+
+    /** Continues a {@link SnapshotImport#finish} that a crash interrupted, and returns whether there is one. */
+    default boolean resumeImport(SnapshotImport.Listener listener) {
+        return false;
+    }
 
     /**
      * Discards the state at once, so that the next entry applied has index 1.

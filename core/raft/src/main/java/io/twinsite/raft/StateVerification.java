@@ -3,8 +3,8 @@ package io.twinsite.raft;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a leader's whole state before a snapshot replaces a follower's. An import discards the follower's state first,
- * and that may hold the last intact copy of a record that is damaged on the leader.
+ * Reads a leader's whole state before a snapshot replaces a follower's. Until cluster version 2 is active, an import
+ * discards the follower's state first, and that may hold the last intact copy of a record that is damaged on the leader.
  */
 final class StateVerification {
     /** Lets a small state end in the tick in which it starts. */

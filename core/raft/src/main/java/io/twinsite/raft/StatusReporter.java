@@ -43,6 +43,7 @@ final class StatusReporter {
     private static boolean isRecovering(RaftGroup group) {
         boolean isRebuilding = group.follower.getLeaderId() != 0 && !group.election.isLogComplete();
         return isRebuilding
+                || group.isSuspended()
                 || needsRepair(group.replica)
                 || group.replica.isReplaying()
                 || (group.recovery.isRecovering() && !group.isRemoved());
@@ -82,7 +83,8 @@ final class StatusReporter {
             return new Diagnosis(BlockedCause.NONE, List.of());
         }
         ReportTable reports = group.recovery.reports;
-        if (needsRepair(group.replica) && reports.findMissingNodes().isEmpty()) {
+        boolean isDamaged = needsRepair(group.replica) || group.recovery.findUnmatchedLogEnd() != null;
+        if (isDamaged && reports.findMissingNodes().isEmpty()) {
             return new Diagnosis(BlockedCause.DATA_DAMAGED, List.of());
         } else if (reports.isMajorityLost()) {
             return new Diagnosis(BlockedCause.MAJORITY_LOST, List.of());
@@ -106,7 +108,10 @@ final class StatusReporter {
                 .filter(nodeId ->
                         !group.replica.shard.peers.isReachable(nodeId) || reports.isReportedRecovering(nodeId))
                 .toList();
-        if (membership.voters().size() - unavailableVoters.size() < membership.getQuorumSize()) {
+        boolean lacksReportedEntries =
+                !group.election.isLogComplete() && reports.findMissingNodes().isEmpty();
+        if (membership.voters().size() - unavailableVoters.size() < membership.getQuorumSize()
+                && !lacksReportedEntries) {
             return new Diagnosis(BlockedCause.QUORUM_UNAVAILABLE, unavailableVoters);
         }
         return group.election.isLogComplete()

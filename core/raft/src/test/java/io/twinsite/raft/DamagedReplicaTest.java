@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class DamagedReplicaTest {
@@ -173,6 +174,36 @@ class DamagedReplicaTest {
     }
 
     @Test
+    void blocksIfOldDiskMayHaveAcknowledgedLostEntry() {
+        restartWithDamagedLogAndOldDisk(store -> store.damageEntry(0, store.getLastIndex(0) - 1));
+
+        assertBlockedByDamagedLog();
+    }
+
+    @Test
+    void blocksIfOldDiskMayHaveAcknowledgedEntriesBeforeLostLogEnd() {
+        restartWithDamagedLogAndOldDisk(store -> store.damageLogEnd(0));
+        assertBlockedByDamagedLog();
+
+        cluster.nodes.forEach(SimulatedNode::killProcess);
+        cluster.nodes.forEach(SimulatedNode::startProcess);
+
+        assertBlockedByDamagedLog();
+    }
+
+    @Test
+    void suppliesEntriesAfterGapThatOldDiskForgot() {
+        cluster.commitValues(0, 5);
+        cluster.waitUntilConverged();
+        long sharedIndex = cluster.getStatus(3, 0).lastIndex();
+
+        long value = restartWithDamagedLogAndOldDisk(store -> store.damageEntry(0, sharedIndex));
+
+        cluster.waitUntilConverged();
+        assertThat(cluster.getValues(3, 0)).contains(value);
+    }
+
+    @Test
     void replicasThatLackOldEntrySupplyNewOnesToIntactReplica() {
         cluster.commitValues(0, 5);
         cluster.getNode(2).killProcess();
@@ -225,6 +256,30 @@ class DamagedReplicaTest {
 
     private SimulatedStateMachine getStateMachine(int nodeId, int groupId) {
         return cluster.getNode(nodeId).stateMachines.get(groupId);
+    }
+
+    /** Returns a value that nodes 1 and 2 committed, and that node 2 has forgotten. */
+    private long restartWithDamagedLogAndOldDisk(Consumer<SimulatedLogStore> damage) {
+        var oldDisk = cluster.getNode(2).copyDisk();
+        cluster.network.isolateNode(3);
+        long value = cluster.commitValues(0, 5);
+        cluster.nodes.forEach(SimulatedNode::killProcess);
+        var disk = cluster.getNode(1).copyDisk();
+        damage.accept(disk.logStore());
+        cluster.getNode(1).replaceDisk(disk);
+        cluster.getNode(2).replaceDisk(oldDisk);
+        cluster.network.healLinks();
+        cluster.nodes.forEach(SimulatedNode::startProcess);
+        return value;
+    }
+
+    private void assertBlockedByDamagedLog() {
+        cluster.loop.advanceTime(30_000);
+
+        assertThat(cluster.nodes)
+                .extracting(node -> cluster.getStatus(node.nodeId, 0).blockedCause())
+                .containsExactly(BlockedCause.DATA_DAMAGED, BlockedCause.LOG_INCOMPLETE, BlockedCause.LOG_INCOMPLETE);
+        assertThat(cluster.findLeaderId(1)).isNotZero();
     }
 
     private void killNodesAndDamageAppliedEntry(int nodeId) {

@@ -51,7 +51,7 @@ class MessageExchangeTest {
 
     MessageExchangeTest() {
         logStore.putState(
-                GROUP, new PersistentState(HISTORY_ID, 0, 0, true, false, MembershipHistory.UNKNOWN).encode());
+                GROUP, new PersistentState(HISTORY_ID, 0, 0, true, false, MembershipHistory.UNKNOWN, null).encode());
         raft.bootstrapGroup(GROUP, MEMBERSHIP);
         syncLog();
         raft.tick();

@@ -36,6 +36,7 @@ final class RandomSimulation {
         var smallLimits = new RaftSettings(GROUP_COUNT, 200, 2_000, random.nextInt(4_000), 256, 1, 50_000);
         cluster = new SimulatedCluster(
                 random, NODE_COUNT, random.nextInt(4) == 0 ? RaftSettings.createDefault(GROUP_COUNT) : smallLimits);
+        cluster.nodes.forEach(node -> node.isStagingImports = (seed + node.nodeId) % 4 != 0);
         diskFaults = new DiskFaultInjector(cluster);
         hasDiskFaults = random.nextInt(4) != 0;
         Arrays.setAll(targets, SimulatedCluster::getInitialMembership);
@@ -209,6 +210,35 @@ final class RandomSimulation {
         });
     }
 
+    /** A lost entry that no other log reaches waits for an operator, because a restarted voter may have forgotten it. */
+    private void recoverUndecidableGroup(int groupId, Map<Integer, List<Long>> expectedValues) {
+        var nodesByLog = cluster.nodes.stream()
+                .filter(node -> node.raft.getStatus(groupId) != null)
+                .sorted(Comparator.comparing(node -> getLastPosition(node, groupId)))
+                .toList()
+                .reversed();
+        GroupStatus longest = nodesByLog.getFirst().raft.getStatus(groupId);
+        if (longest.blockedCause() != GroupStatus.BlockedCause.DATA_DAMAGED) {
+            return;
+        }
+        SimulatedNode survivor = nodesByLog.stream()
+                .skip(1)
+                .filter(node -> longest.membership().isVoter(node.nodeId))
+                .findFirst()
+                .orElseThrow();
+        if (nodesByLog.getFirst().getLastLostPosition(groupId).isAfter(getLastPosition(survivor, groupId))) {
+            expectedValues.put(groupId, List.copyOf(cluster.invariants.getCommittedValues(groupId)));
+            survivor.raft.forceRecovery(groupId, longest.membership().voters());
+            announceMemberships();
+            announceMemberships();
+        }
+    }
+
+    private static LogPosition getLastPosition(SimulatedNode node, int groupId) {
+        GroupStatus status = node.raft.getStatus(groupId);
+        return new LogPosition(status.lastTerm(), status.lastIndex());
+    }
+
     private void verifyLiveness() {
         cluster.network.clearFaults();
         cluster.nodes.forEach(node -> node.maxSyncMillis = 2);
@@ -220,6 +250,7 @@ final class RandomSimulation {
         }
         var expectedValues = new TreeMap<Integer, List<Long>>();
         recoverSoleMembers(expectedValues);
+        cluster.getGroupIds().forEach(groupId -> recoverUndecidableGroup(groupId, expectedValues));
         cluster.waitUntilConverged();
         expectedValues.forEach((groupId, values) -> assertThat(
                         cluster.invariants.getCommittedValues(groupId).subList(0, values.size()))

@@ -150,7 +150,7 @@ class ReplicationTest {
     @ValueSource(ints = {1, 3})
     void survivesCrashOfEitherEndDuringImport(int crashedNodeId) {
         compactBehindStoppedFollower(List.of(0), 1_000);
-        cluster.waitUntil(() -> cluster.getValues(3, 0).size() > 500);
+        cluster.waitUntil(() -> follower.stateMachines.get(0).getStagedValueCount() > 500);
 
         cluster.getNode(crashedNodeId).flushEngine();
         cluster.getNode(crashedNodeId).killProcess();
@@ -159,6 +159,20 @@ class ReplicationTest {
 
         assertThat(cluster.getEventCount("import started")).isGreaterThan(cluster.getEventCount("import finished"));
         assertThat(cluster.getValues(3, 0)).hasSizeGreaterThan(1_000).isEqualTo(cluster.getValues(2, 0));
+    }
+
+    @Test
+    void forcedRecoveryKeepsStateAndLogOfReplicaWhoseSenderDied() {
+        long value = cluster.commitValues(0, 10);
+        cluster.waitUntilConverged();
+        compactBehindStoppedFollower(List.of(0), 1_000);
+        cluster.waitUntil(() -> cluster.getEventCount("import started") == 1);
+
+        List.of(1, 2).forEach(nodeId -> cluster.getNode(nodeId).killProcess());
+        follower.scheduleTurn(0, () -> follower.raft.forceRecovery(0, List.of(3)));
+        cluster.waitUntil(() -> cluster.findLeaderId(0) == 3);
+
+        assertThat(cluster.getValues(3, 0)).contains(value);
     }
 
     /** The longer duration exceeds the stall timeout of 10 s, which aborts the import. */
@@ -171,7 +185,9 @@ class ReplicationTest {
         compactBehindStoppedFollower(List.of(0), 1_000);
         long value = cluster.getValues(1, 0).getLast();
         setSyncMillis(follower, unsyncedMillis + 50);
-        cluster.waitUntil(() -> cluster.getStatus(3, 0).lastIndex() == 0);
+        follower.isStagingImports = false;
+        cluster.waitUntil(() -> cluster.getStatus(1, 0).followers().getLast().isReceivingSnapshot());
+        cluster.loop.advanceTime(40);
         cluster.loop.advanceTime(unsyncedMillis);
 
         follower.flushEngine();

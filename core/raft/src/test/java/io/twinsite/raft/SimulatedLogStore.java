@@ -20,6 +20,7 @@ final class SimulatedLogStore implements RaftLogStore {
         final Set<LogEntry> damagedEntries = Collections.newSetFromMap(new IdentityHashMap<>());
         LogPosition base = LogPosition.ZERO;
         byte[] state;
+        boolean isEndUncertain;
 
         int getOffset(long index) {
             return Math.toIntExact(index - base.index() - 1);
@@ -81,7 +82,10 @@ final class SimulatedLogStore implements RaftLogStore {
 
     @Override
     public void putState(int groupId, byte[] state) {
-        addWrite(groupId, image -> image.state = state);
+        addWrite(groupId, image -> {
+            image.state = state;
+            image.isEndUncertain = false;
+        });
     }
 
     @Override
@@ -125,6 +129,17 @@ final class SimulatedLogStore implements RaftLogStore {
             }
         }
         return 0;
+    }
+
+    @Override
+    public boolean isLogEndUncertain(int groupId) {
+        return getImage(groupId).isEndUncertain;
+    }
+
+    /** Makes a stopped node's store doubt that its last entry was the last one written. */
+    void damageLogEnd(int groupId) {
+        addWrite(groupId, image -> image.isEndUncertain = true);
+        markDurable(submitBatch());
     }
 
     /** Makes an entry of a stopped node's store unreadable. */

@@ -23,6 +23,7 @@ final class SimulatedNode implements RaftHost {
     int minSyncMillis;
     int maxSyncMillis = 2;
     int minFlushMillis;
+    boolean isStagingImports = true;
     private final SimulatedCluster cluster;
     private Disk disk = Disk.createEmpty();
     private int crashCount;
@@ -105,6 +106,11 @@ final class SimulatedNode implements RaftHost {
         return state != null && PersistentState.decode(state).isClearPending();
     }
 
+    LogPosition getLastLostPosition(int groupId) {
+        long index = disk.logStore().getLastLostIndex(groupId);
+        return index == 0 ? LogPosition.ZERO : new LogPosition(disk.logStore().getTerm(groupId, index), index);
+    }
+
     List<Long> getLogReadOffsets() {
         return disk.logStore().getReadOffsets();
     }
@@ -149,6 +155,26 @@ final class SimulatedNode implements RaftHost {
                 groupId, this, cluster, log, disk.engine().getOrDefault(groupId, List.of()));
         stateMachines.put(groupId, stateMachine);
         return stateMachine;
+    }
+
+    @Override
+    public Salvage startSalvage(int groupId) {
+        return new Salvage() {
+            @Override
+            public boolean prepareForEntry() {
+                return true;
+            }
+
+            @Override
+            public void saveEntry(byte[] payload) {
+                cluster.countEvent("entry salvaged");
+            }
+
+            @Override
+            public boolean tryFinish() {
+                return cluster.random.nextInt(3) == 0;
+            }
+        };
     }
 
     @Override

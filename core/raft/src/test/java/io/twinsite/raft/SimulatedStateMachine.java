@@ -16,6 +16,7 @@ final class SimulatedStateMachine implements StateMachine {
     private final SimulatedCluster cluster;
     private final ReplicatedLog log;
     private final List<Long> values;
+    private final List<Long> stagedValues = new ArrayList<>();
     private final long firstValueAfterStart;
     private final List<Runnable> durabilityCallbacks = new ArrayList<>();
     private boolean isLeader;
@@ -39,6 +40,10 @@ final class SimulatedStateMachine implements StateMachine {
 
     List<Long> getValues() {
         return values;
+    }
+
+    int getStagedValueCount() {
+        return stagedValues.size();
     }
 
     boolean isServing() {
@@ -103,7 +108,7 @@ final class SimulatedStateMachine implements StateMachine {
 
     /** Makes the current state durable, as a flush of the engine does. */
     void flushState() {
-        node.storeValues(groupId, isImporting && !isImportComplete ? List.of() : List.copyOf(values));
+        node.storeValues(groupId, List.copyOf(values));
         List<Runnable> callbacks = List.copyOf(durabilityCallbacks);
         durabilityCallbacks.clear();
         callbacks.forEach(Runnable::run);
@@ -169,7 +174,11 @@ final class SimulatedStateMachine implements StateMachine {
 
     @Override
     public SnapshotImport importSnapshot(long index) {
-        discardValues();
+        requireContract(!isImporting && !isLeader, "only an idle follower imports");
+        if (!node.isStagingImports) {
+            discardValues();
+        }
+        stagedValues.clear();
         isImporting = true;
         isImportComplete = false;
         cluster.countEvent("import started");
@@ -177,19 +186,22 @@ final class SimulatedStateMachine implements StateMachine {
             @Override
             public void writeChunk(byte[] chunk) {
                 for (var reader = new ByteReader(chunk); reader.hasRemaining(); ) {
-                    values.add(reader.readLong());
+                    stagedValues.add(reader.readLong());
                 }
             }
 
             @Override
-            public void finish(Runnable onDurable) {
+            public void finish(Listener listener) {
+                values.clear();
+                values.addAll(stagedValues);
+                hasLatentDamage = false;
                 requireContract(values.size() == index, "a snapshot has the offered index");
                 cluster.invariants.checkStateMachineSafety(groupId, log.getRecoveryEpoch(), values, 0);
                 cluster.countEvent("import finished");
                 isImportComplete = true;
                 scheduleFlush(() -> {
                     isImporting = false;
-                    onDurable.run();
+                    listener.onImportEnded(true);
                 });
             }
 
@@ -198,7 +210,6 @@ final class SimulatedStateMachine implements StateMachine {
                 requireContract(isImporting && !isImportComplete, "only an unfinished import is aborted");
                 cluster.countEvent("import aborted");
                 isImporting = false;
-                values.clear();
             }
         };
     }

@@ -14,12 +14,14 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.raft.RaftHost;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.raft.Salvage;
 import io.twinsite.raft.StateMachine;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.LinkAddress;
@@ -69,6 +71,7 @@ public final class Shard implements AutoCloseable {
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
     private final DamageBarrier damageBarrier;
+    private final SalvageStore salvageStore;
     private IntFunction<List<Integer>> holderFinder = _ -> List.of();
     private boolean isDrained;
 
@@ -76,6 +79,7 @@ public final class Shard implements AutoCloseable {
         this.id = new ShardId(shardIndex, settings.shardCount());
         this.settings = settings;
         this.clock = environment.clock();
+        this.salvageStore = environment.salvage();
         Site site = settings.self().site();
         ShardTransport transport = environment.transport();
         partitions = new Partition[settings.partitionCount()];
@@ -362,13 +366,18 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public Salvage startSalvage(int groupId) {
+            return Objects.requireNonNull(partitions[groupId]).startSalvage(salvageStore);
+        }
+
+        @Override
         public boolean canStoreEntries(int groupId, boolean isCatchUp) {
             return spaceAdmission.canStoreEntries(groupId, isCatchUp);
         }
 
         @Override
         public boolean canImportSnapshot(int groupId) {
-            return !storeContext.getStorage().isNearPressure() && canStoreEntries(groupId, true);
+            return storeContext.getStorage().canAcceptSnapshotChunk() && canStoreEntries(groupId, true);
         }
 
         @Override

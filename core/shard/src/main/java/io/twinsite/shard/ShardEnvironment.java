@@ -3,6 +3,7 @@ package io.twinsite.shard;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.wal.WriteAheadLog;
@@ -18,6 +19,7 @@ public record ShardEnvironment(
         RandomGenerator random,
         WriteAheadLog wal,
         StorageEngine engine,
+        SalvageStore salvage,
         DictionaryRegistry dictionaries,
         ShardTransport transport,
         LeaderDirectory leaders,

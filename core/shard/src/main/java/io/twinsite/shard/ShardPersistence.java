@@ -17,7 +17,7 @@ final class ShardPersistence {
     private final ShardStorage storage;
     private final MultiRaft raft;
     private final long maxWalBytes;
- private final ClusterVersion clusterVersion;
+    private final ClusterVersion clusterVersion;
     private long reportedBatchNumber;
 
     ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, long maxWalBytes) {
@@ -26,7 +26,7 @@ final class ShardPersistence {
         this.storage = environment.engine().getShard(shardIndex);
         this.raft = raft;
         this.maxWalBytes = maxWalBytes;
- this.clusterVersion = environment.clusterVersion();
+        this.clusterVersion = environment.clusterVersion();
     }
 
     long getPendingWalBytes() {
@@ -63,7 +63,9 @@ final class ShardPersistence {
         if (wal.getDiskBytes() > maxWalBytes) {
             raft.forceCompactLog(partition, index);
             // The entries of a blocked partition may be their only copy.
-            if (!hasLeader(partition) && log.getFirstIndex(partition) <= requestedIndex && clusterVersion.isActive(ClusterVersion.V2)) {
+            if (!hasLeader(partition)
+                    && log.getFirstIndex(partition) <= requestedIndex
+                    && clusterVersion.isActive(ClusterVersion.V2)) {
                 log.relocateEntries(partition);
             }
         } else {

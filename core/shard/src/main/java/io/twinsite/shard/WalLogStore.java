@@ -1,6 +1,7 @@
 package io.twinsite.shard;
 
 import io.twinsite.raft.LogEntry;
+import io.twinsite.raft.LogPosition;
 import io.twinsite.raft.RaftLogStore;
 import io.twinsite.storage.wal.ShardLog;
 import io.twinsite.storage.wal.WalEntry;
@@ -83,6 +84,11 @@ final class WalLogStore implements RaftLogStore {
     @Override
     public long getLastLostIndex(int groupId) {
         return log.getLastLostIndex(groupId);
+    }
+
+    @Override
+    public LogPosition getLastKnownPosition(int groupId) {
+        return new LogPosition(log.getLastReplayedTerm(groupId), log.getLastReplayedIndex(groupId));
     }
 
     @Override

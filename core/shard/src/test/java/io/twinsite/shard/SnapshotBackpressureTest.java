@@ -107,6 +107,7 @@ class SnapshotBackpressureTest implements NodeClock {
                         random.split(),
                         wal,
                         engine,
+                        /* salvage= */ null,
                         new DictionaryRegistry(CompressionSettings.DEFAULTS, Runnable::run),
                         transport,
                         new LeaderDirectory(Site.EAST, 1),

@@ -30,4 +30,13 @@ public interface ShardStorage {
 
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
+
+    /** Starts to receive a snapshot beside the state of {@code partition}. Requires cluster version 2. */
+    StagedSnapshot stageSnapshot(int partition);
+
+    /** Repeats the install that a crash interrupted, and returns whether there is one. Call it before any write. */
+    boolean resumeInstall(int partition, StagedSnapshot.InstallListener listener);
+
+    /** Returns whether there is room for the next chunk of an import or a staged snapshot. */
+    boolean canAcceptSnapshotChunk();
 }

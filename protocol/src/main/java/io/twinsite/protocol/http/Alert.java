@@ -25,6 +25,7 @@ public record Alert(Cause cause, String site, String message) {
         DISK_FULL,
         DATA_DAMAGED,
         DATA_LOST,
+        WRITES_SALVAGED,
         SCRUB_OVERDUE
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
  * @param lostRecordCount the damaged records for which no node of either site has supplied a copy
  * @param damagedReplicaCount the replicas that need a snapshot from an intact one
  * @param quarantinedData whether the data directory holds a corrupt engine that a start set aside
+ * @param salvagedFileCount the files with writes that a recovery removed from this node
  */
 public record NodeIntegrity(
         int damagedRecordCount,
@@ -17,4 +18,5 @@ public record NodeIntegrity(
         int damagedReplicaCount,
         long repairedReplicaCount,
         boolean quarantinedData,
+        int salvagedFileCount,
         List<ScrubStatus> scrubs) {}

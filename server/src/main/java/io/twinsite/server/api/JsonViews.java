@@ -6,10 +6,12 @@ import io.twinsite.model.Attributes;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.MetadataJson;
+import io.twinsite.protocol.http.SalvagedWriteJson;
 import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.conflict.ConflictId;
@@ -20,7 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Converts the store's records to the API's JSON documents. */
-final class JsonViews {
+public final class JsonViews {
     private JsonViews() {}
 
     static MetadataJson toMetadataJson(Response.Found found) {
@@ -58,6 +60,19 @@ final class JsonViews {
                 conflict.reason().name().toLowerCase(Locale.ROOT),
                 loser,
                 winner);
+    }
+
+    public static SalvagedWriteJson toSalvagedWriteJson(Mutation write) {
+        Content content = write.content();
+        return new SalvagedWriteJson(
+                SalvagedWriteJson.FORMAT_VERSION,
+                write.key().toString(),
+                Base64.getEncoder().encodeToString(write.key().getBytes()),
+                VersionJson.fromVersion(write.version()),
+                write.kind().isTombstone(),
+                write.kind() == Mutation.Kind.PUT ? Base64.getEncoder().encodeToString(content.body()) : null,
+                Integer.toUnsignedLong(content.flags()),
+                parseAttributes(content.userAttributes()));
     }
 
     static String formatTime(long epochMillis) {

@@ -50,6 +50,12 @@ final class DamageAlerts {
                     "%s is repairing damaged data; delete nothing: record_count=%d, replica_count=%d"
                             .formatted(node, recordCount, integrity.damagedReplicaCount()));
         }
+        if (integrity.salvagedFileCount() > 0) {
+            alerts.addAlert(
+                    Cause.WRITES_SALVAGED,
+                    "%s saved writes that a recovery may have dropped; see salvage/ in its data directory: file_count=%d"
+                            .formatted(node, integrity.salvagedFileCount()));
+        }
         for (ScrubStatus scrub : integrity.scrubs()) {
             if (scrub.unverifiedSeconds() > MAX_UNVERIFIED_SECONDS) {
                 alerts.addAlert(

@@ -26,6 +26,10 @@ final class DamageMetrics {
                 "quarantined_data",
                 "Whether the data directory holds a corrupt engine that a start set aside.",
                 integrity.quarantinedData() ? 1 : 0);
+        metrics.addGauge(
+                "salvaged_files",
+                "Files with writes that a recovery removed from this node.",
+                integrity.salvagedFileCount());
         for (ScrubStatus scrub : integrity.scrubs()) {
             String prefix = "scrub_" + scrub.target().getName();
             metrics.addGauge(prefix + "_pass_ratio", "Checked share of the current pass.", scrub.passFraction());

@@ -50,6 +50,7 @@ final class DamageSummaries {
                                 .mapToLong(ShardDamage::repairedReplicaCount)
                                 .sum(),
                         node.resources().quarantinedData(),
+                        node.resources().salvagedFileCount(),
                         scrubs);
     }
 

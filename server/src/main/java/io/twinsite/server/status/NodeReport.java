@@ -41,7 +41,8 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
             long backlogBudgetBytes,
             @Nullable DiskState disk,
             @Nullable List<ScrubStatus> scrubs,
-            boolean quarantinedData) {}
+            boolean quarantinedData,
+            int salvagedFileCount) {}
 
     /** Averages over the last few seconds. */
     public record Rates(

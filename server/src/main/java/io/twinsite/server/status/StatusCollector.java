@@ -62,7 +62,8 @@ public final class StatusCollector {
                 services.config().tuning().computeBacklogBudgetBytes(storage.getTotalDiskBytes()),
                 rateSampler.describeDisk(storage.getDiskMonitor()),
                 DamageSummaries.readScrubs(storage),
-                storage.hasQuarantinedData());
+                storage.hasQuarantinedData(),
+                storage.getSalvage().countFiles());
         List<ShardReport> shards = Blocking.awaitResult(services.shards().callAllShards(ShardReport::fromShard));
         return new NodeReport(services.self(), resources, rateSampler.getRates(), shards);
     }

@@ -41,6 +41,7 @@ class AlertRulesTest {
     private ClockStatus clocks = new ClockStatus(0L, true);
     private Long futureVersionCount = 0L;
     private ShardDamage damage = new ShardDamage(new RepairStatus(0, 5, 0, List.of()), 0, 1);
+    private int salvagedFileCount;
     private long unverifiedSeconds;
     private long diskFreeBytes = 500;
     private long clockSkewMillis;
@@ -179,6 +180,13 @@ class AlertRulesTest {
     }
 
     @Test
+    void reportsSalvagedWrites() {
+        salvagedFileCount = 2;
+
+        assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.WRITES_SALVAGED);
+    }
+
+    @Test
     void reportsScrubAsOverdueAfterOneWeek() {
         unverifiedSeconds = Duration.ofDays(7).toSeconds();
         assertThat(findAlerts()).isEmpty();
@@ -271,7 +279,8 @@ class AlertRulesTest {
                         Stream.of(ScrubStatus.Target.values())
                                 .map(target -> new ScrubStatus(target, 0, 0.5, 0, unverifiedSeconds))
                                 .toList(),
-                        false),
+                        false,
+                        salvagedFileCount),
                 new NodeReport.Rates(0, backlogGrowthBytesPerSecond, REPLICA_COUNT * backlogGrowthBytesPerSecond, 0),
                 List.of(new ShardReport(
                         List.of(partition),

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Effect {
     /** Stores a local write, and appends it to the outbound stream. The entry holds the body once. */
     record LocalWrite(Document document, long sequence, long createdMillis) implements Effect {
-        Mutation toMutation() {
+        public Mutation toMutation() {
             return Mutation.ofWrite(sequence, document, createdMillis);
         }
     }

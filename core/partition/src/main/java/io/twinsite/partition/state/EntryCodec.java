@@ -8,6 +8,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes a Raft entry: the cluster version, the header's differences, then effects up to the end. */
@@ -69,6 +70,14 @@ public final class EntryCodec {
     /** Undoes {@link #readHeader} of the same {@code entry}. */
     static void revertHeader(byte[] entry, PartitionHeader header) {
         header.revertDelta(openEntry(entry));
+    }
+
+    public static List<Effect> readEffects(byte[] entry) {
+        var effects = new ArrayList<Effect>();
+        for (var reader = readHeader(entry, new PartitionHeader()); reader.hasRemaining(); ) {
+            effects.add(readEffect(reader));
+        }
+        return effects;
     }
 
     static Effect readEffect(ByteReader reader) {

@@ -36,6 +36,12 @@ public final class EntryFragments {
         return !fragments.isEmpty();
     }
 
+    /** Returns false for a fragment whose predecessor was not passed to {@link #assembleEntry}. */
+    public boolean canAssemble(byte[] payload) {
+        int offset = payload[0] == FORMAT ? ByteBuffer.wrap(payload).getInt(1 + Integer.BYTES) : 0;
+        return offset == 0 || offset == expectedOffset;
+    }
+
     /**
      * Returns the entry that {@code payload} is or completes, or null. The start of an entry discards an incomplete
      * predecessor, whose leader was replaced.

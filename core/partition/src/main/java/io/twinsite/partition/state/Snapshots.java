@@ -7,6 +7,8 @@ import io.twinsite.raft.SnapshotImport;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.ShardStorage;
+import io.twinsite.storage.StagedSnapshot;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,54 @@ public final class Snapshots {
         };
     }
 
+    /** Stages the snapshot, unless the partition has nothing to lose. */
     public SnapshotImport importSnapshot() {
+        ShardStorage shard = state.getContext().getStorage();
+        boolean hasState =
+                storage.getAppliedIndex() > 0 || shard.getDamagedPartitions().containsKey(state.getPartition());
+        return hasState && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
+                ? createStagedImport(shard.stageSnapshot(state.getPartition()))
+                : createDirectImport();
+    }
+
+    public boolean resumeImport(SnapshotImport.Listener listener) {
+        return state.getContext().getStorage().resumeInstall(state.getPartition(), createInstallListener(listener));
+    }
+
+    private SnapshotImport createStagedImport(StagedSnapshot snapshot) {
+        return new SnapshotImport() {
+            @Override
+            public void writeChunk(byte[] chunk) {
+                snapshot.writeChunk(chunk);
+            }
+
+            @Override
+            public void finish(Listener listener) {
+                snapshot.startInstall(createInstallListener(listener));
+            }
+
+            @Override
+            public void abort() {
+                snapshot.discardChunks();
+            }
+        };
+    }
+
+    private StagedSnapshot.InstallListener createInstallListener(SnapshotImport.Listener listener) {
+        return new StagedSnapshot.InstallListener() {
+            @Override
+            public void onStateReplaced() {
+                state.reloadHeader();
+            }
+
+            @Override
+            public void onInstallEnded(boolean isInstalled) {
+                listener.onImportEnded(isInstalled);
+            }
+        };
+    }
+
+    private SnapshotImport createDirectImport() {
         var storageImport = storage.beginImport();
         state.reloadHeader();
         return new SnapshotImport() {
@@ -50,10 +99,10 @@ public final class Snapshots {
             }
 
             @Override
-            public void finish(Runnable onDurable) {
+            public void finish(Listener listener) {
                 storageImport.finishImport();
                 state.reloadHeader();
-                storage.requestFlush(onDurable);
+                storage.requestFlush(() -> listener.onImportEnded(true));
             }
 
             @Override

@@ -290,7 +290,7 @@ public final class TestSite {
                 snapshotImport.writeChunk(chunk);
             }
         }
-        snapshotImport.finish(() -> {});
+        snapshotImport.finish(_ -> {});
     }
 
     private static MemoryEngine createEngine() {

@@ -1,11 +1,13 @@
 package io.twinsite.storage.memory;
 
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.engine.KeyValueDocuments;
+import io.twinsite.storage.segment.SnapshotFiles;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,8 +29,10 @@ public final class MemoryEngine implements StorageEngine {
     private MemoryEngine(EngineOptions options, MemoryKeyValueStore store) {
         this.options = options;
         this.store = store;
+        var snapshotFiles = new SnapshotFiles(new MemoryDisk(), EngineClock.SYSTEM, Runnable::run);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
-            shards.add(new BufferedShard(shardIndex, options, store, KeyValueDocuments::new, this::executeFlush));
+            shards.add(new BufferedShard(
+                    shardIndex, options, store, KeyValueDocuments::new, this::executeFlush, snapshotFiles));
         }
     }
 

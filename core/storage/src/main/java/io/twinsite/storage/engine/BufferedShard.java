@@ -3,8 +3,10 @@ package io.twinsite.storage.engine;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
+import io.twinsite.storage.StagedSnapshot;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.keyvalue.KeyValueStore;
+import io.twinsite.storage.segment.SnapshotFiles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class BufferedShard implements ShardStorage {
     private final KeyValueStore store;
     private final DocumentBackend backend;
     private final Executor flushExecutor;
+    private final SnapshotInstaller installer;
     private final List<BufferedPartition> partitions = new ArrayList<>();
     private final UnflushedBytes unflushedBytes = new UnflushedBytes();
     private final List<Runnable> nextFlushCallbacks = new ArrayList<>();
@@ -60,12 +63,14 @@ public final class BufferedShard implements ShardStorage {
             EngineOptions options,
             KeyValueStore store,
             DocumentBackend backend,
-            Executor flushExecutor) {
+            Executor flushExecutor,
+            SnapshotFiles snapshotFiles) {
         this.shardIndex = shardIndex;
         this.options = options;
         this.store = store;
         this.backend = backend;
         this.flushExecutor = flushExecutor;
+        this.installer = new SnapshotInstaller(snapshotFiles);
         for (int partition = shardIndex; partition < options.partitionCount(); partition += options.shardCount()) {
             partitions.add(new BufferedPartition(partition, this, store, backend, unflushedBytes));
         }
@@ -95,6 +100,7 @@ public final class BufferedShard implements ShardStorage {
             throwIfFailed(runningFlush.commit);
             completeFlush(runningFlush, flushListener);
         }
+        installer.tick(!isNearPressure());
         if ((backend.isFlushAwaited() || isDirty) && flushDeadlineNanos == Long.MAX_VALUE) {
             flushDeadlineNanos = monotonicNanos + options.flushInterval().toNanos();
         }
@@ -129,6 +135,21 @@ public final class BufferedShard implements ShardStorage {
     @Override
     public boolean isNearPressure() {
         return unflushedBytes.getByteCount() / (PRESSURE_FLUSH_MULTIPLE - 1) > options.flushBytes();
+    }
+
+    @Override
+    public StagedSnapshot stageSnapshot(int partition) {
+        return installer.stageSnapshot(partition, getPartition(partition));
+    }
+
+    @Override
+    public boolean resumeInstall(int partition, StagedSnapshot.InstallListener listener) {
+        return installer.resumeInstall(partition, getPartition(partition), listener);
+    }
+
+    @Override
+    public boolean canAcceptSnapshotChunk() {
+        return !isNearPressure() && !installer.isQueueFull();
     }
 
     @Override

@@ -17,7 +17,9 @@ import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.SegmentAppender;
+import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SegmentTable;
+import io.twinsite.storage.segment.SnapshotFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -35,6 +37,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private final EngineEnvironment environment;
     private final KeyValueStore store;
     private final SegmentTable segments;
+    private final SnapshotFiles snapshotFiles;
     private final GarbageCollector garbageCollector;
 
     /** Like the next constructor, for an engine that writes only the formats that every release can read. */
@@ -66,8 +69,10 @@ public final class LogStructuredEngine implements StorageEngine {
         this.environment = environment;
         try {
             store = addResource(environment.openStore());
-            segments = addResource(
-                    new SegmentTable(environment.openSegmentDisk(), environment.getClock(), clusterVersion));
+            SegmentDisk disk = environment.openSegmentDisk();
+            snapshotFiles =
+                    new SnapshotFiles(disk, environment.getClock(), environment.createExecutor("engine-snapshot", 1));
+            segments = addResource(new SegmentTable(disk, environment.getClock(), clusterVersion));
             garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
@@ -89,6 +94,7 @@ public final class LogStructuredEngine implements StorageEngine {
     public void setFreeSpace(FreeSpace space) {
         store.setSpaceScarce(space.isScarce());
         garbageCollector.setFreeSpace(space);
+        snapshotFiles.setUsableBytes(space.usableBytes());
     }
 
     @Override
@@ -136,7 +142,12 @@ public final class LogStructuredEngine implements StorageEngine {
                     addResource(new SegmentAppender(segments, segmentBytes)),
                     addResource(new CacheSlots(slotCount)));
             shards.add(new BufferedShard(
-                    shardIndex, options, store, backend, environment.createExecutor("engine-flush-" + shardIndex, 1)));
+                    shardIndex,
+                    options,
+                    store,
+                    backend,
+                    environment.createExecutor("engine-flush-" + shardIndex, 1),
+                    snapshotFiles));
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
         return shared.garbageCollector();

@@ -35,6 +35,7 @@ public final class SegmentTable implements AutoCloseable {
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final SegmentIds ids = new SegmentIds();
     private final ClusterVersion clusterVersion;
+    private final FileDeleter fileDeleter;
     private final SpareFiles spareFiles;
     /** The ascending IDs of the segments that predate the restart. */
     private final int[] recoveredIds;
@@ -50,7 +51,8 @@ public final class SegmentTable implements AutoCloseable {
         this.clusterVersion = clusterVersion;
         this.disk = disk;
         this.clock = clock;
-        this.spareFiles = new SpareFiles(disk, clock);
+        this.fileDeleter = new FileDeleter(disk, clock);
+        this.spareFiles = new SpareFiles(fileDeleter);
         try {
             for (String name : disk.listFiles()) {
                 if (name.matches("[0-9]".repeat(ID_DIGIT_COUNT) + Pattern.quote(FILE_SUFFIX))) {
@@ -110,7 +112,7 @@ public final class SegmentTable implements AutoCloseable {
 
     /** Removes an unsealed segment that no index has referred to, and deletes what was written of it. */
     public void discardSegment(Segment segment) {
-        spareFiles.deleteFile(getFileName(segment.getId()), /* isPaced= */ false);
+        fileDeleter.deleteFile(getFileName(segment.getId()), /* isPaced= */ false);
         removeSegment(segment);
         releaseId(segment.getId());
     }

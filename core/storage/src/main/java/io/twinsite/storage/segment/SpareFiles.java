@@ -1,10 +1,5 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.storage.EngineClock;
-import io.twinsite.storage.StorageException;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,21 +18,15 @@ final class SpareFiles {
     /** Above this count, freeing the space matters more than the latency. */
     private static final int MAX_PACED_COUNT = 24;
 
-    private static final int TRUNCATION_STEP_BYTES = 512 << 10;
-    private static final int PAUSE_PER_STEP_TIME = 4;
-    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
-
     /** A file that is not {@code isReusable} only waits for its deletion. */
     record SpareFile(int segmentId, String name, long sizeBytes, long retiredNanos, boolean isReusable) {}
 
-    private final SegmentDisk disk;
-    private final EngineClock clock;
+    private final FileDeleter deleter;
     /** Oldest first. */
     private final List<SpareFile> files = new ArrayList<>();
 
-    SpareFiles(SegmentDisk disk, EngineClock clock) {
-        this.disk = disk;
-        this.clock = clock;
+    SpareFiles(FileDeleter deleter) {
+        this.deleter = deleter;
     }
 
     synchronized void addFile(SpareFile file) {
@@ -75,31 +64,7 @@ final class SpareFiles {
             isPaced = !isUrgent && files.size() <= MAX_PACED_COUNT;
             files.remove(file);
         }
-        deleteFile(file.name(), isPaced);
+        deleter.deleteFile(file.name(), isPaced);
         return file;
-    }
-
-    /** Deletes the file {@code name}, if it exists. */
-    void deleteFile(String name, boolean isPaced) {
-        try {
-            if (isPaced) {
-                truncateInSteps(name);
-            }
-            disk.deleteFile(name);
-        } catch (NoSuchFileException _) {
-            // The file was lost, or never written.
-        } catch (IOException exception) {
-            throw new StorageException("cannot delete segment: file=" + disk.describeFile(name), exception);
-        }
-    }
-
-    private void truncateInSteps(String name) throws IOException {
-        try (var file = disk.openSegmentFile(name)) {
-            for (long size = file.getSizeBytes() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
-                long startNanos = clock.getNanos();
-                file.truncateTo(size);
-                clock.pause(Math.min(MAX_PAUSE_NANOS, (clock.getNanos() - startNanos) * PAUSE_PER_STEP_TIME));
-            }
-        }
     }
 }

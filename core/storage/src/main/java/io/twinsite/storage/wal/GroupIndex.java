@@ -26,6 +26,8 @@ final class GroupIndex {
     private long lastLostIndex;
     private long changeCount;
     private boolean isEndUncertain;
+    private long lastReplayedIndex;
+    private long lastReplayedTerm;
     private byte @Nullable [] state;
 
     /** No higher than the segments of the latest state record and of the latest record of the base. */
@@ -67,6 +69,20 @@ final class GroupIndex {
     /** Returns whether a lost commit may have held later entries. */
     boolean isEndUncertain() {
         return isEndUncertain;
+    }
+
+    /** Remembers the last entry, before recovery removes the entries that it cannot place in the log. */
+    void markReplayEnd() {
+        lastReplayedIndex = lastIndex;
+        lastReplayedTerm = lastTerm;
+    }
+
+    long getLastReplayedIndex() {
+        return lastReplayedIndex;
+    }
+
+    long getLastReplayedTerm() {
+        return lastReplayedTerm;
     }
 
     void setEndUncertain(boolean isUncertain) {
@@ -139,7 +155,7 @@ final class GroupIndex {
         if (index >= lastIndex) {
             resetEntries(index, term);
         } else if (index >= baseIndex) {
- changeCount++;
+            changeCount++;
             var firstEntry = new TermStart(index + 1, getTerm(index + 1));
             termStarts.subList(0, findTermStart(index + 1) + 1).clear();
             termStarts.addAll(0, List.of(new TermStart(index, term), firstEntry));
@@ -152,7 +168,7 @@ final class GroupIndex {
     }
 
     void resetEntries(long index, long term) {
- changeCount++;
+        changeCount++;
         lastLostIndex = 0;
         termStarts.clear();
         termStarts.add(new TermStart(index, term));

@@ -48,7 +48,7 @@ final class GroupReplay {
     }
 
     void replayEntry(long index, long term, long address) {
- copies = null;
+        copies = null;
         boolean isContinuous = index > group.getBaseIndex() && index <= group.getLastIndex() + 1;
         if (isEndUncertain) {
             // Two logs with an entry of one term are equal up to that entry, and no other term lies between two such.
@@ -81,7 +81,7 @@ final class GroupReplay {
     }
 
     void replayReset(long index, long term) {
- copies = null;
+        copies = null;
         isStateBehindBase |= isStateUncertain;
         isEndUncertain = false;
         recordBase(index, term);
@@ -93,6 +93,7 @@ final class GroupReplay {
         boolean isUnidentified = isStateBehindBase
                 || (isStateUncertain && group.getState() == null)
                 || group.getTerm(group.getBaseIndex()) == GroupIndex.UNKNOWN_TERM;
+        group.markReplayEnd();
         if (isUnidentified) {
             group.resetEntries(0, 0);
         }

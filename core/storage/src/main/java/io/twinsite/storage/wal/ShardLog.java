@@ -1,9 +1,9 @@
 package io.twinsite.storage.wal;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ public final class ShardLog {
     private final WriteAheadLog log;
     private final ArrayDeque<WalBatch> pendingBatches = new ArrayDeque<>();
     private final ArrayDeque<WalBatch> spareBatches = new ArrayDeque<>();
-    
+
     /** By group ID, the {@link WriteAheadLog#countSegmentsOfNewWrites} at its last relocation. */
     private final Map<Integer, Long> segmentCountsAtRelocation = new HashMap<>();
 
@@ -87,6 +87,16 @@ public final class ShardLog {
     /** Returns the last entry of which recovery could determine only the term, or 0. */
     public long getLastLostIndex(int groupId) {
         return getGroup(groupId).getLastLostIndex();
+    }
+
+    /** Returns the index of the last entry that recovery saw, even if damage before it has removed it from the log. */
+    public long getLastReplayedIndex(int groupId) {
+        return getGroup(groupId).getLastReplayedIndex();
+    }
+
+    /** Returns the term at {@link #getLastReplayedIndex}. */
+    public long getLastReplayedTerm(int groupId) {
+        return getGroup(groupId).getLastReplayedTerm();
     }
 
     public long getFirstIndex(int groupId) {
@@ -184,7 +194,7 @@ public final class ShardLog {
      * groups until that group is compacted.
      */
     public void reclaimSpace(CompactionHandler handler) {
- continueRelocation();
+        continueRelocation();
         if (pendingBatches.isEmpty() && log.isRetirementDue()) {
             submitBatch();
         }

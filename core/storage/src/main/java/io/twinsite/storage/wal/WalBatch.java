@@ -77,7 +77,8 @@ final class WalBatch {
                     visitor.visitCopy(groupId, reader.readVarLong(), reader.readVarLong(), reader.skipBytes(1));
                     reader.skipBytes(reader.readInt());
                 }
-                case LOST_COPY -> visitor.visitCopy(groupId, reader.readVarLong(), reader.readVarLong(), WalAddress.LOST_OFFSET);
+                case LOST_COPY ->
+                    visitor.visitCopy(groupId, reader.readVarLong(), reader.readVarLong(), WalAddress.LOST_OFFSET);
                 case COPY_END -> visitor.visitCopyEnd(groupId, reader.readVarLong(), reader.readVarLong());
                 default -> throw new CorruptionException("unknown write-ahead log record: recordType=" + recordType);
             }

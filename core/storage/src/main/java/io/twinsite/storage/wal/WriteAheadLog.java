@@ -1,6 +1,5 @@
 package io.twinsite.storage.wal;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private final Queue<WalBatch> submittedBatches = new ConcurrentLinkedQueue<>();
     private final List<WalBatch> commitBatches = new ArrayList<>();
     private final AtomicLong relocatedBytes = new AtomicLong();
- private volatile WalSegment activeSegment;
+    private volatile WalSegment activeSegment;
     private volatile int segmentCountLimit = Integer.MAX_VALUE;
     private volatile boolean isWaitingForSpace;
     private long commitAddress;

@@ -4,9 +4,12 @@ import static io.twinsite.storage.PartitionModel.createDocument;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.keyvalue.KeyValueReader;
+import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
+import io.twinsite.storage.segment.SnapshotFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +28,8 @@ class BufferedShardTest implements DocumentBackend {
             EngineOptions.createDefault(1, 1).withFlushPolicy(FLUSH_BYTES, Duration.ofHours(1)),
             new MemoryKeyValueStore(),
             this,
-            _ -> {});
+            _ -> {},
+            new SnapshotFiles(new MemoryDisk(), EngineClock.SYSTEM, Runnable::run));
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {

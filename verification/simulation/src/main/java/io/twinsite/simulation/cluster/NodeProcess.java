@@ -170,6 +170,7 @@ public final class NodeProcess {
                 scheduler.getRandom().split(),
                 wal,
                 engine,
+                node.getSalvage(),
                 dictionaries,
                 transport,
                 leaders,

@@ -20,6 +20,7 @@ public final class SimulatedNode {
     private final int index;
     private final SimulatedVolume volume = new SimulatedVolume(this);
     private final SimulatedWallClock wallClock;
+    private final SimulatedSalvageStore salvage;
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
@@ -32,6 +33,7 @@ public final class SimulatedNode {
         this.id = id;
         this.index = index;
         this.wallClock = new SimulatedWallClock(scheduler);
+        this.salvage = new SimulatedSalvageStore(scheduler);
         this.disks = NodeDisks.createEmpty(cluster.getSettings());
     }
 
@@ -45,6 +47,10 @@ public final class SimulatedNode {
 
     public SimulatedVolume getVolume() {
         return volume;
+    }
+
+    public SimulatedSalvageStore getSalvage() {
+        return salvage;
     }
 
     public NodeDisks getDisks() {

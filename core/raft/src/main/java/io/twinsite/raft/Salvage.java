@@ -1,0 +1,15 @@
+package io.twinsite.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** Saves what only one replica may hold, before a forced recovery or a new history discards it. */
+public interface Salvage {
+    /** Saves more of the state machine's contents, and returns whether {@link #saveEntry} may be called now. */
+    boolean prepareForEntry();
+
+    /** Saves the next command of the log, which the state machine may have applied. Null stands for an unreadable entry. */
+    void saveEntry(byte @Nullable [] payload);
+
+    /** Returns whether everything is durable. Repeated after the last entry until it does. */
+    boolean tryFinish();
+}

@@ -1,0 +1,57 @@
+package io.twinsite.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** Feeds a replica's log to a {@link Salvage}. The log must not change while that runs. */
+final class SalvageRunner {
+    private final Replica replica;
+    private @Nullable Salvage salvage;
+    private Runnable onSaved = () -> {};
+    private long nextIndex;
+
+    SalvageRunner(Replica replica) {
+        this.replica = replica;
+    }
+
+    boolean isRunning() {
+        return salvage != null;
+    }
+
+    /** Runs {@code discardData} once the replica's writes are saved, which is during this call if it has none. */
+    void saveWrites(Runnable discardData) {
+        salvage = replica.hasData() ? replica.shard.host.startSalvage(replica.groupId) : null;
+        if (salvage == null) {
+            discardData.run();
+            return;
+        }
+        onSaved = discardData;
+        long readableIndex = replica.isDamaged() ? 0 : replica.stateMachine.getAppliedIndex();
+        nextIndex = Math.max(replica.log.getBaseIndex(), readableIndex) + 1;
+        replica.shard.dirtyGroups.add(replica.groupId);
+        tick();
+    }
+
+    void tick() {
+        if (salvage != null && saveEntries(salvage) && salvage.tryFinish()) {
+            salvage = null;
+            onSaved.run();
+        }
+    }
+
+    /** Returns whether no entry remains. */
+    private boolean saveEntries(Salvage target) {
+        for (; target.prepareForEntry(); nextIndex++) {
+            if (nextIndex > replica.log.getLastIndex()) {
+                return true;
+            }
+            if (!replica.log.canReadEntry(nextIndex)) {
+                return false;
+            }
+            LogEntry entry = replica.log.readEntry(nextIndex);
+            if (entry == null || entry.type() == LogEntry.COMMAND) {
+                target.saveEntry(entry == null ? null : entry.payload());
+            }
+        }
+        return false;
+    }
+}

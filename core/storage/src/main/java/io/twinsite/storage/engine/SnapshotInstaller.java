@@ -1,0 +1,159 @@
+package io.twinsite.storage.engine;
+
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.SnapshotImport;
+import io.twinsite.storage.StagedSnapshot;
+import io.twinsite.storage.StagedSnapshot.InstallListener;
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.segment.SnapshotFiles;
+import io.twinsite.storage.segment.SnapshotFiles.SnapshotFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves one shard's staged snapshots from their files into their partitions. */
+final class SnapshotInstaller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
+    private static final int BYTES_PER_TICK = 1 << 20;
+
+    private final SnapshotFiles files;
+    private final List<Install> installs = new ArrayList<>();
+
+    SnapshotInstaller(SnapshotFiles files) {
+        this.files = files;
+    }
+
+    StagedSnapshot stageSnapshot(int partition, PartitionStorage storage) {
+        SnapshotFile file = files.createFile(partition);
+        return new StagedSnapshot() {
+            @Override
+            public void writeChunk(byte[] chunk) {
+                file.appendChunk(chunk);
+            }
+
+            @Override
+            public void discardChunks() {
+                // The next start deletes a partial file that remains.
+                var _ = file.deleteFile();
+            }
+
+            @Override
+            public void startInstall(InstallListener listener) {
+                file.completeFile();
+                installs.add(new Install(partition, storage, file, listener));
+            }
+        };
+    }
+
+    boolean resumeInstall(int partition, PartitionStorage storage, InstallListener listener) {
+        SnapshotFile file = files.takeRecoveredFile(partition);
+        if (file != null) {
+            installs.add(new Install(partition, storage, file, listener));
+        }
+        return file != null;
+    }
+
+    boolean isQueueFull() {
+        return files.isQueueFull();
+    }
+
+    void tick(boolean hasRoomForChunks) {
+        if (installs.isEmpty()) {
+            return;
+        }
+        long remainingBytes = hasRoomForChunks ? BYTES_PER_TICK : 0;
+        for (Install install : List.copyOf(installs)) {
+            if (remainingBytes > 0) {
+                remainingBytes -= install.writeNextChunks();
+            }
+            install.endIfDeleted();
+        }
+    }
+
+    /** Ends only once its file is deleted, because a restart would install that over any later state. */
+    private final class Install {
+        private final int partition;
+        private final PartitionStorage storage;
+        private final SnapshotFile file;
+        private final InstallListener listener;
+        private @Nullable Future<List<byte[]>> nextChunks;
+        private @Nullable SnapshotImport target;
+        private @Nullable Future<?> deletion;
+        private boolean isInstalled;
+
+        Install(int partition, PartitionStorage storage, SnapshotFile file, InstallListener listener) {
+            this.partition = partition;
+            this.storage = storage;
+            this.file = file;
+            this.listener = listener;
+            this.nextChunks = file.readChunks();
+        }
+
+        /** Returns the size of the chunks that had been read. */
+        long writeNextChunks() {
+            var read = nextChunks;
+            if (read == null || !read.isDone()) {
+                return 0;
+            }
+            nextChunks = null;
+            if (read.state() != Future.State.SUCCESS) {
+                abandonInstall(read.exceptionNow());
+                return 0;
+            }
+            try {
+                writeChunks(read.resultNow());
+            } catch (MalformedDataException failure) {
+                abandonInstall(failure);
+            }
+            return read.resultNow().stream().mapToLong(chunk -> chunk.length).sum();
+        }
+
+        void endIfDeleted() {
+            if (deletion == null || !deletion.isDone()) {
+                return;
+            }
+            if (deletion.state() != Future.State.SUCCESS) {
+                throw StorageException.wrapFailure(
+                        "cannot delete a staged snapshot: partition=" + partition, deletion.exceptionNow());
+            }
+            installs.remove(this);
+            listener.onInstallEnded(isInstalled);
+        }
+
+        private void writeChunks(List<byte[]> chunks) {
+            SnapshotImport current = target;
+            if (current == null) {
+                current = storage.beginImport();
+                target = current;
+                listener.onStateReplaced();
+            }
+            chunks.stream().filter(chunk -> chunk.length > 0).forEach(current::writeChunk);
+            if (chunks.getLast().length > 0) {
+                nextChunks = file.readChunks();
+            } else {
+                current.finishImport();
+                isInstalled = true;
+                flushReplacedState();
+            }
+        }
+
+        private void abandonInstall(Throwable failure) {
+            LOGGER.warn("cannot install a snapshot: partition={}, cause={}", partition, failure.getMessage());
+            if (target == null) {
+                deletion = file.deleteFile();
+            } else {
+                storage.clear();
+                flushReplacedState();
+            }
+        }
+
+        private void flushReplacedState() {
+            listener.onStateReplaced();
+            storage.requestFlush(() -> deletion = file.deleteFile());
+        }
+    }
+}
