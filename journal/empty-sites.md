@@ -38,6 +38,8 @@ now carries the fact.
 | A new frame, or a suffix on leader announcements | An empty node has cluster version 1, and 0.1.1 rejects both |
 | The placement coordinator's report call (chosen) | Exists in every release, and runs only while an empty group asks |
 
-An empty node knows only the initial members, so it first fetches the member table from the other site. It stops waiting
-for that after 5 s, because a site without its link must still reach the point at which it can be overridden. The cost is
+An empty node knows only the initial members, so it first merges the member tables of a majority of the other site. The
+first version stopped waiting after 5 s, so that `site serve-empty` had leaders to command. With the link cut and an added
+node down, all 16 partitions then started a second history (`SiteLossIT`). Making that history yield later would need a
+new rank in Raft, routing and placement; instead it never starts, and `site serve-empty` ends the wait. The cost is
 that a first boot needs every node of the site, where it used to need three per partition.

@@ -122,7 +122,7 @@ final class ClusterCommand {
             output.printResult(check, "It is %s to stop %s.".formatted(check.okToStop() ? "safe" : "not safe", nodes));
             if (!check.okToStop()) {
                 throw new ToolException(
-                        "partitions would have no majority of up-to-date replicas: partition_count=%d, first_partition=%d"
+                        "partitions would have no majority of intact, up-to-date replicas: partition_count=%d, first_partition=%d"
                                 .formatted(
                                         check.endangeredPartitions().size(),
                                         check.endangeredPartitions().getFirst()));

@@ -71,11 +71,11 @@ final class SiteCommand {
                         "No partition of %s waits for %s.".formatted(site, peer));
                 return;
             }
+            boolean isCountKnown = siteStatus.replication().complete()
+                    || siteStatus.waitingPartitionCount() == siteStatus.partitionCount();
             Terminal.printDiagnostic("%s partitions of %s wait for %s, which %s."
                     .formatted(
-                            siteStatus.replication().complete()
-                                    ? siteStatus.waitingPartitionCount()
-                                    : "An unknown number of",
+                            isCountKnown ? siteStatus.waitingPartitionCount() : "An unknown number of",
                             site,
                             peer,
                             status.getSite(peer).reachable()
@@ -83,8 +83,9 @@ final class SiteCommand {
                                     : "does not answer"));
             confirmation.confirmAction(
                     ("Until the sites have merged, %s reports documents that only %s holds as absent, and accepts inserts of them."
-                                    + " The merge keeps the newer version, and records the other as a conflict.")
-                            .formatted(site, peer));
+                                    + " The merge keeps the newer version, and records the other as a conflict."
+                                    + " If an added node of %s still has its data, connect it first, or its unreplicated writes can be lost.")
+                            .formatted(site, peer, site));
             var result = client.fetchJson(
                     ApiRequest.post(ApiPaths.SITE_SERVE_EMPTY).setParameter("site", site),
                     ReplicationControlResult.class);

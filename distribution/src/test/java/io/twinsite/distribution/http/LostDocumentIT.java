@@ -70,6 +70,31 @@ class LostDocumentIT {
     }
 
     @Test
+    void refusesToStopNodeThatMayHoldOnlyIntactCopy() {
+        CLUSTER.putDocument("east", "last", getBody("last"));
+        CLUSTER.assertSitesIdentical();
+        var segments = new SegmentFiles(CLUSTER);
+        segments.waitForFlush("east", EAST_NODES);
+        EAST_NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        CLUSTER.startNodes(EAST_NODES.toArray(String[]::new));
+        CLUSTER.runTwinsite("cluster", "ok-to-stop", "east-3", "--wait=60s").assertSuccess();
+
+        // A reachable copy would end the repair before the check.
+        CLUSTER.getLink().cutLink();
+        CLUSTER.getNode("east-3").kill();
+        List.of("east-1", "east-2").forEach(node -> segments.flipBit(node, getBody("last")));
+        ApiClient east = CLUSTER.getClient("east");
+        waitUntilAsserted(() -> assertProblem(east, ApiRequest.get(ApiPaths.DOCUMENT, "last"), ProblemCode.DATA_LOST));
+        var stopCheck = CLUSTER.runTwinsite("cluster", "ok-to-stop", "east-3");
+        CLUSTER.startNodes("east-3");
+        CLUSTER.getLink().healLink();
+
+        assertThat(stopCheck.assertExitCode(1).stderr()).contains("intact");
+        CLUSTER.waitForDocument("east", "last", getBody("last"));
+        CLUSTER.runTwinsite("cluster", "ok-to-stop", "east-3", "--wait=60s").assertSuccess();
+    }
+
+    @Test
     void reportsCompletedPassOfEveryScrub() {
         waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().getSite("east").nodes())
                 .flatMap(node -> node.integrity().scrubs())

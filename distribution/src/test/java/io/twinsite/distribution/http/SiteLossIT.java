@@ -8,8 +8,10 @@ import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.http.SitePlacement;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,13 +65,21 @@ class SiteLossIT {
     }
 
     @Test
-    void emptiedInitialNodesWaitForLostAddedNodeUntilRecoveryIsConfirmed() {
+    void emptiedInitialNodesWaitForLostAddedNodeUntilRecoveryIsConfirmed() throws InterruptedException {
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
         CLUSTER.waitUntilHealthy();
         CLUSTER.putDocument("east", "copied", "1");
         CLUSTER.getNode("west-4").kill();
 
+        CLUSTER.getLink().cutLink();
         wipeNodes("west-1", "west-2", "west-3");
+
+        // Without the link, nothing tells the empty nodes of west-4, so no waiting time may start a history.
+        Thread.sleep(Duration.ofSeconds(8));
+        SitePlacement placement =
+                CLUSTER.getClient("west").fetchJson(ApiRequest.get(ApiPaths.CLUSTER_NODES), SitePlacement.class);
+        CLUSTER.getLink().healLink();
+        assertThat(placement.leaderlessCount()).isEqualTo(placement.partitionCount());
 
         Conditions.waitUntilAsserted(() -> assertThat(
                         CLUSTER.runTwinsite("status", "--site=west").stdout())

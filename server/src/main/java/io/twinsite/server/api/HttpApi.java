@@ -17,7 +17,9 @@ import io.twinsite.server.status.StatusCollector;
 import io.twinsite.server.status.StatusRoutes;
 import io.twinsite.server.verify.VerifyRoutes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Assembles a node's HTTP API. */
 public final class HttpApi {
@@ -52,12 +54,18 @@ public final class HttpApi {
         routes.addAll(new ChangeFeedRoutes(services, router, replicas).getRoutes());
         routes.addAll(new StatusRoutes(services, statusCollector, health).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());
-        routes.addAll(new ReplicationRoutes(services, router, replicas).getRoutes());
+        routes.addAll(new ReplicationRoutes(services, router, replicas, membership::trustLocalMemberTable).getRoutes());
         routes.addAll(new ClockRoutes(services).getRoutes());
-        routes.addAll(membership.getRoutes(health::findStalledNodes));
+        routes.addAll(membership.getRoutes(() -> findImpairedNodes(site, health, statusCollector)));
         routes.addAll(new SiteListRoutes(services).getRoutes());
         routes.addAll(new FaultRoutes(services).getRoutes());
         routes.addAll(StaticRoutes.getRoutes());
         return routes;
+    }
+
+    private static Set<Integer> findImpairedNodes(Site site, HealthCollector health, StatusCollector status) {
+        var nodes = new HashSet<>(health.findStalledNodes());
+        nodes.addAll(status.collectReports(List.of(site)).getFirst().findNodesNeedingCopies());
+        return nodes;
     }
 }

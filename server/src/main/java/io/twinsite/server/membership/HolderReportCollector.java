@@ -3,27 +3,30 @@ package io.twinsite.server.membership;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
-import io.twinsite.server.gateway.Deadline;
+import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.placement.PossibleHolders;
+import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Supplies {@link PossibleHolders} with the replica reports of this site's members. */
+/**
+ * Supplies {@link PossibleHolders} with the replica reports of this site's members. A node with an empty disk knows only
+ * the initial members, so it first needs the member tables of those that report, and of a majority of the other site.
+ */
 final class HolderReportCollector {
-    /** Without the other site, the added nodes of this site have this long to connect and send the member table. */
-    private static final Duration MEMBER_TABLE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeServices services;
     private final MemberRegistry registry;
     private final MemberExchange exchange;
     private final ReplicaControl control;
     private final PossibleHolders holders;
-    private final Deadline memberTableDeadline = Deadline.fromNow(MEMBER_TABLE_TIMEOUT);
-    private boolean isMemberTableKnown;
+    private final AtomicBoolean isLocalTableTrusted = new AtomicBoolean();
+    private final NodePoll<Boolean> override;
 
-    /** Must be created after the shards have opened, and before they connect to other nodes. */
     HolderReportCollector(
             NodeServices services, MemberRegistry registry, MemberExchange exchange, ReplicaControl control) {
         this.services = services;
@@ -31,23 +34,40 @@ final class HolderReportCollector {
         this.exchange = exchange;
         this.control = control;
         this.holders = new PossibleHolders(services.clock(), listSiteMembers());
+        this.override = NodePoll.register(
+                services,
+                "membership.trust_local_table",
+                Boolean.class,
+                TIMEOUT,
+                () -> isLocalTableTrusted.getAndSet(true));
+    }
+
+    /** Call it after the shards have opened, and before they connect to other nodes. */
+    void attachToShards() {
         Blocking.awaitResult(services.shards().updateAllShards(shard -> shard.setHolderFinder(holders::findNodes)));
     }
 
+    void trustLocalMemberTable() {
+        var _ = override.collectReports(
+                services.members().getNodeIds(services.self().site()));
+    }
+
     void collectIfRequested() {
-        if (holders.pollRequest() && fetchMemberTable()) {
-            holders.recordReports(listSiteMembers(), control.collectReplicas());
+        if (!holders.pollRequest() || !(isLocalTableTrusted.get() || hasPeerSiteTable())) {
+            return;
+        }
+        SiteReplicas replicas = control.collectReplicas();
+        if (replicas.getReportingNodes().stream()
+                .allMatch(node ->
+                        exchange.hasMergedTableOf(new NodeId(services.self().site(), node)))) {
+            holders.recordReports(listSiteMembers(), replicas);
         }
     }
 
-    // A node with an empty disk knows only the initial members.
-    private boolean fetchMemberTable() {
-        isMemberTableKnown = isMemberTableKnown
-                || services.members().getNodeIds(services.self().site().getPeer()).stream()
-                        .filter(services.rpc()::isConnected)
-                        .anyMatch(exchange::tryExchange)
-                || memberTableDeadline.hasExpired();
-        return isMemberTableKnown;
+    private boolean hasPeerSiteTable() {
+        List<NodeId> nodes =
+                services.members().getNodeIds(services.self().site().getPeer());
+        return nodes.stream().filter(exchange::hasMergedTableOf).count() > nodes.size() / 2;
     }
 
     private List<Integer> listSiteMembers() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Merges the member table with every node of both sites after a boot, a change or a reconnect. Silent otherwise. */
@@ -22,6 +23,8 @@ final class MemberExchange {
 
     /** The table that each peer has, or is being sent. */
     private final Map<NodeId, MemberTable> sentTables = new ConcurrentHashMap<>();
+
+    private final Set<NodeId> mergedPeers = ConcurrentHashMap.newKeySet();
 
     MemberExchange(NodeServices services, MemberRegistry registry) {
         this.services = services;
@@ -50,10 +53,16 @@ final class MemberExchange {
         return Collections.frequency(Blocking.mapConcurrently(nodes, this::tryExchange), true) > nodes.size() / 2;
     }
 
-    boolean tryExchange(NodeId peer) {
+    /** Returns whether this process has merged the table of {@code node}. */
+    boolean hasMergedTableOf(NodeId node) {
+        return node.equals(services.self()) || mergedPeers.contains(node);
+    }
+
+    private boolean tryExchange(NodeId peer) {
         try {
             registry.mergeEntries(
                     exchange.callNode(peer, registry.getTable(), TIMEOUT).entries());
+            mergedPeers.add(peer);
             return true;
         } catch (RpcException | ConfigException _) {
             sentTables.remove(peer);

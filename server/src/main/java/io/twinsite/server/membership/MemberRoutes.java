@@ -33,7 +33,7 @@ record MemberRoutes(
         MemberExchange exchange,
         ReplicaControl control,
         PlacementCoordinator coordinator,
-        Supplier<Set<Integer>> stalledNodes) {
+        Supplier<Set<Integer>> impairedNodes) {
     List<Route> getRoutes() {
         return List.of(
                 new Route(GET, ApiPaths.CLUSTER_NODES, Permission.READ, _ -> ApiResponse.ofJson(describeSite())),
@@ -92,7 +92,7 @@ record MemberRoutes(
                         names -> Stream.of(names.split(",", -1))
                                 .map(this::parseNode)
                                 .collect(Collectors.toSet()));
-        List<Integer> partitions = control.collectReplicas().findPartitionsDependingOn(nodes, stalledNodes.get());
+        List<Integer> partitions = control.collectReplicas().findPartitionsDependingOn(nodes, impairedNodes.get());
         return ApiResponse.ofJson(new StopCheck(partitions.isEmpty(), partitions));
     }
 

@@ -33,6 +33,7 @@ public final class MembershipService {
     private final ReplicaControl control;
     private final PlacementCoordinator coordinator;
     private final LeadershipDrain drain;
+    private final HolderReportCollector holderReports;
     private @Nullable MemberTable appliedTable;
     private @Nullable Deadline exitDeadline;
 
@@ -43,12 +44,18 @@ public final class MembershipService {
         control = new ReplicaControl(services);
         coordinator = new PlacementCoordinator(services, registry, control);
         drain = new LeadershipDrain(services.shards());
+        holderReports = new HolderReportCollector(services, registry, exchange, control);
     }
 
-    /** {@code stalledNodes} returns the nodes of this site that cannot sync. */
-    public List<Route> getRoutes(Supplier<Set<Integer>> stalledNodes) {
+    /** Lets this site's empty partitions start without the other site's member table, on an operator's word. */
+    public void trustLocalMemberTable() {
+        holderReports.trustLocalMemberTable();
+    }
+
+    /** {@code impairedNodes} returns the nodes of this site that cannot sync, or may hold damaged data. */
+    public List<Route> getRoutes(Supplier<Set<Integer>> impairedNodes) {
         return Stream.concat(
-                        new MemberRoutes(services, registry, exchange, control, coordinator, stalledNodes)
+                        new MemberRoutes(services, registry, exchange, control, coordinator, impairedNodes)
                                 .getRoutes().stream(),
                         new RecoveryRoutes(services, registry, control).getRoutes().stream())
                 .toList();
@@ -65,8 +72,8 @@ public final class MembershipService {
                 onRemoved.run();
             }
         });
-        startLoop(
-                "holder-reports", new HolderReportCollector(services, registry, exchange, control)::collectIfRequested);
+        holderReports.attachToShards();
+        startLoop("holder-reports", holderReports::collectIfRequested);
         startLoop(
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);

@@ -31,8 +31,12 @@ public final class ReplicationRoutes {
     private final Site site;
     private final int partitionCount;
     private final StreamCommands commands;
+    private final Runnable emptyGroupStarter;
 
-    public ReplicationRoutes(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
+    /** {@code emptyGroupStarter} lets empty partitions elect leaders without the other site. */
+    public ReplicationRoutes(
+            NodeServices services, LeaderRouter router, LocalReplicas replicas, Runnable emptyGroupStarter) {
+        this.emptyGroupStarter = emptyGroupStarter;
         this.site = services.self().site();
         this.partitionCount = services.config().partitionCount();
         this.commands = new StreamCommands(services, router, replicas);
@@ -81,6 +85,7 @@ public final class ReplicationRoutes {
 
     private ApiResponse serveEmpty(ApiRequest request) {
         request.requireSite(site);
+        emptyGroupStarter.run();
         return executeCommand(Action.SERVE_EMPTY, StreamControls.UNLIMITED);
     }
 

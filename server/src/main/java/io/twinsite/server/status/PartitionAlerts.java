@@ -13,7 +13,7 @@ final class PartitionAlerts {
     static void addAlerts(SiteReport site, SiteAlerts alerts) {
         var partitionsByProblem = new LinkedHashMap<String, List<Integer>>();
         for (PartitionSummary summary : site.summarizePartitions()) {
-            if (summary.leader() == null) {
+            if (summary.leader() == null && !site.isWaiting(summary.partition())) {
                 partitionsByProblem
                         .computeIfAbsent(summary.problem(), _ -> new ArrayList<>())
                         .add(summary.partition());

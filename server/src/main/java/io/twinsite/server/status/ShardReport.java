@@ -7,6 +7,7 @@ import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus;
+import io.twinsite.shard.NodeId;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.clock.ClockStatus;
 import java.util.ArrayList;
@@ -52,8 +53,25 @@ public record ShardReport(
             boolean awaitingPeer,
             @Nullable Long futureVersionCount) {}
 
-    /** Why a partition has no leader, according to one of its replicas. */
-    public record BlockedGroup(int partition, GroupStatus.BlockedCause cause, List<Integer> awaitedNodes) {}
+    /**
+     * Why a partition has no leader, according to one of its replicas.
+     *
+     * @param awaitingPeer whether the group is empty, and must learn from the other site which nodes may hold it
+     */
+    public record BlockedGroup(
+            int partition, GroupStatus.BlockedCause cause, List<Integer> awaitedNodes, boolean awaitingPeer) {
+        BlockedGroup(int partition, GroupStatus.BlockedCause cause, List<Integer> awaitedNodes) {
+            this(partition, cause, awaitedNodes, false);
+        }
+
+        // A replica awaits its own node only while that node cannot collect reports.
+        static BlockedGroup fromStatus(GroupStatus group) {
+            boolean isAwaitingPeer = group.role() == GroupStatus.Role.FOLLOWER
+                    && group.blockedCause() == GroupStatus.BlockedCause.AWAITING_REPORTS
+                    && group.awaitedNodes().containsAll(group.membership().voters());
+            return new BlockedGroup(group.groupId(), group.blockedCause(), group.awaitedNodes(), isAwaitingPeer);
+        }
+    }
 
     /** Runs on the shard's thread. */
     static ShardReport fromShard(Shard shard) {
@@ -82,7 +100,8 @@ public record ShardReport(
                         partition.isAwaitingPeer(),
                         partition.getFutureVersionCount()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
-                blockedGroups.add(new BlockedGroup(groupId, group.blockedCause(), group.awaitedNodes()));
+                blockedGroups.add(BlockedGroup.fromStatus(group));
+                waitingCount += blockedGroups.getLast().awaitingPeer() ? 1 : 0;
             }
         }
         var counters = Stream.of(StoreCounter.values())

@@ -13,13 +13,16 @@ import io.twinsite.server.status.ShardReport.LedPartition;
 import io.twinsite.shard.NodeId;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteReport {
     private static final int WORST_PARTITION_COUNT = 5;
     private static final String NO_LEADER_PROBLEM = "no leader answered";
+    private static final String WAITING_PROBLEM = "started empty, and waits for the other site";
 
     private final Site site;
     private final int partitionCount;
@@ -35,6 +39,7 @@ public final class SiteReport {
     private final NavigableMap<Integer, Leader> leaders = new TreeMap<>();
     private final Map<Integer, StreamStatus> backlogs = new HashMap<>();
     private final Map<Integer, BlockedGroup> blockedGroups = new HashMap<>();
+    private final Set<Integer> partitionsAwaitingMemberTable = new HashSet<>();
 
     private record Leader(NodeId node, LedPartition state) {}
 
@@ -65,6 +70,14 @@ public final class SiteReport {
                 .toList();
     }
 
+    /** Returns the numbers of the nodes that may need another node's copy of a record, or did not report. */
+    public Set<Integer> findNodesNeedingCopies() {
+        return members.stream()
+                .filter(member -> !reportsByNode.containsKey(member) || needsCopies(reportsByNode.get(member)))
+                .map(NodeId::number)
+                .collect(Collectors.toSet());
+    }
+
     /** Returns the number of partitions that are merging their full state with the other site (rule 10). */
     public long countMergingPartitions() {
         return sumPartitions(status -> status.recoveryState() == RecoveryState.NONE ? 0 : 1);
@@ -72,10 +85,17 @@ public final class SiteReport {
 
     /** Returns the partitions that started empty and wait for the other site (rule 10). */
     public List<Integer> listWaitingPartitions() {
-        return getLedPartitions().stream()
-                .filter(LedPartition::awaitingPeer)
-                .map(LedPartition::partition)
+        return IntStream.range(0, partitionCount)
+                .filter(this::isWaiting)
+                .boxed()
                 .toList();
+    }
+
+    boolean isWaiting(int partition) {
+        Leader leader = leaders.get(partition);
+        return leader == null
+                ? partitionsAwaitingMemberTable.contains(partition)
+                : leader.state().awaitingPeer();
     }
 
     /** Returns whether the leader of every partition answered. */
@@ -141,6 +161,10 @@ public final class SiteReport {
                         new Leader(report.node(), state),
                         (first, second) -> first.state().term() > second.state().term() ? first : second));
         report.streamBacklogs().forEach(stream -> backlogs.put(stream.partition(), stream));
+        report.shards().stream()
+                .flatMap(shard -> shard.blockedGroups().stream())
+                .filter(BlockedGroup::awaitingPeer)
+                .forEach(group -> partitionsAwaitingMemberTable.add(group.partition()));
         // Later constants of BlockedCause are more specific.
         report.shards().stream()
                 .flatMap(shard -> shard.blockedGroups().stream())
@@ -148,6 +172,16 @@ public final class SiteReport {
                         group.partition(),
                         group,
                         (first, second) -> first.cause().compareTo(second.cause()) > 0 ? first : second));
+    }
+
+    // A lost document counts only while a replica of this site has not answered the search for it.
+    private boolean needsCopies(NodeReport report) {
+        return report.streamDamage()
+                .map(ShardDamage::records)
+                .anyMatch(records -> records.damagedRecordCount() > records.lostDocumentCount()
+                        || records.lostDocuments().stream()
+                                .flatMap(lost -> lost.silentNodes().stream())
+                                .anyMatch(node -> node.site() == site));
     }
 
     private PartitionSummary summarizePartition(int partition) {
@@ -171,7 +205,7 @@ public final class SiteReport {
 
     private static @Nullable String describeRefusal(LedPartition partition) {
         if (partition.awaitingPeer()) {
-            return "started empty, and waits for the other site";
+            return WAITING_PROBLEM;
         }
         return partition.status().recoveryState() == RecoveryState.REBUILDING
                 ? "is being rebuilt from the other site"
@@ -179,6 +213,9 @@ public final class SiteReport {
     }
 
     private String describeProblem(int partition) {
+        if (isWaiting(partition)) {
+            return WAITING_PROBLEM;
+        }
         BlockedGroup group = blockedGroups.get(partition);
         if (group == null) {
             return NO_LEADER_PROBLEM;

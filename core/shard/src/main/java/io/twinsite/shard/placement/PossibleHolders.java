@@ -25,7 +25,10 @@ public final class PossibleHolders {
         this.latestReports = new Reports(members, null, 0);
     }
 
-    /** Returns the members that hold data of {@code partition}, or have not recently reported that they hold none. */
+    /**
+     * Returns the members that hold data of {@code partition}, or have not recently reported that they hold none. The
+     * local node is among them while the host collects no reports.
+     */
     public List<Integer> findNodes(int partition) {
         isRequested.set(true);
         Reports reports = latestReports;

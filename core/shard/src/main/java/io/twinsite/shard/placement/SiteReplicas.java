@@ -79,10 +79,10 @@ public final class SiteReplicas {
                 .count();
     }
 
-    /** Returns the partitions of {@code nodes} that would have no quorum of up-to-date voters without them and {@code stalledNodes}. */
-    public List<Integer> findPartitionsDependingOn(Set<Integer> nodes, Set<Integer> stalledNodes) {
+    /** Returns the partitions of {@code nodes} that would have no quorum of up-to-date voters without them and {@code impairedNodes}. */
+    public List<Integer> findPartitionsDependingOn(Set<Integer> nodes, Set<Integer> impairedNodes) {
         var excludedNodes = new TreeSet<>(nodes);
-        excludedNodes.addAll(stalledNodes);
+        excludedNodes.addAll(impairedNodes);
         return IntStream.range(0, getPartitionCount())
                 .filter(partition -> nodes.stream().anyMatch(getMembership(partition)::isVoter))
                 .filter(partition -> findLeader(partition)
