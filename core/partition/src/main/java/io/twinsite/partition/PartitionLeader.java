@@ -18,6 +18,7 @@ import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.lock.LockServices;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.recovery.ClockHistory;
 import io.twinsite.partition.recovery.FirstHandshake;
 import io.twinsite.partition.recovery.MergeCoordinator;
 import io.twinsite.partition.recovery.MergeState;
@@ -69,12 +70,12 @@ final class PartitionLeader {
         this.state = state;
         context = state.getContext();
         replies = new Replies(state);
-        clock = new PartitionClock(state);
-        var documents = new DocumentWriter(state);
+        clock = new PartitionClock(state, new ClockHistory(state)::recordReturn);
+        merge = new MergeState(state);
+        var documents = new DocumentWriter(state, merge::mayHaveLostCasValues);
         var conflicts = new ConflictWriter(state);
         var dictionaries = new PartitionDictionaries(state);
         var identity = new StreamIdentity(state);
-        merge = new MergeState(state);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
         damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
         var localWriter = new LocalWriter(

@@ -23,6 +23,7 @@ class FutureVersionTest {
     private static final Key KEY = Key.of("pallet");
     private static final Key OTHER_KEY = Key.of("other");
     private static final Duration STEP = Duration.ofMinutes(5);
+    private static final Duration YEAR = Duration.ofDays(365);
     private static final Duration RETENTION = Duration.ofSeconds(2);
 
     private final TestSite east = new TestSite(Site.EAST, TestSite.SETTINGS.withRetentions(RETENTION, null));
@@ -85,6 +86,42 @@ class FutureVersionTest {
     }
 
     @Test
+    void trustsStepAfterTwoWeeksAndThenDatesOnlyAbsentKeysByPurgeFloor() {
+        east.runFor(RETENTION);
+        east.stepWallClocks(YEAR);
+        west.stepWallClocks(YEAR);
+        west.putDocument(OTHER_KEY, "future");
+        west.deleteDocument(OTHER_KEY);
+        var tombstoneVersion = west.getMetadata(OTHER_KEY).version();
+        new TestStream(west, east).deliverAll();
+
+        runForWeek();
+        assertThat(east.getStatus().tombstoneCount()).isOne();
+        east.failOver(0);
+        runForWeek();
+        assertThat(east.getStatus().tombstoneCount()).isZero();
+        east.stepWallClocks(YEAR.negated());
+
+        assertNotInFuture(east.putDocument(KEY, "second").version());
+        assertThat(east.putDocument(OTHER_KEY, "again").version()).isGreaterThan(tombstoneVersion);
+    }
+
+    @Test
+    void purgesNoTombstoneAboveLowestRecentTime() {
+        east.runFor(RETENTION);
+        east.stepWallClocks(STEP.negated());
+        east.runFor(RETENTION);
+        east.stepWallClocks(STEP);
+        west.deleteDocument(KEY);
+        new TestStream(west, east).deliverAll();
+
+        east.runFor(STEP.dividedBy(2));
+        assertThat(east.getStatus().tombstoneCount()).isOne();
+        east.runFor(STEP);
+        assertThat(east.getStatus().tombstoneCount()).isZero();
+    }
+
+    @Test
     void erasesOnlyItsOwnVerdictWhenFutureLoserIsPurged() {
         west.stepWallClocks(STEP);
         east.stepWallClocks(STEP.plusSeconds(1));
@@ -119,6 +156,11 @@ class FutureVersionTest {
         assertThat(east.getPartition().getFutureVersionCount()).isOne();
         east.runFor(STEP);
         assertThat(east.getPartition().getFutureVersionCount()).isZero();
+    }
+
+    private void runForWeek() {
+        east.advanceClocks(Duration.ofDays(7));
+        east.runFor(RETENTION.multipliedBy(2));
     }
 
     private void queueWritesInFuture(int writeCount) {

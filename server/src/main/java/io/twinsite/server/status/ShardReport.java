@@ -7,7 +7,6 @@ import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus;
-import io.twinsite.shard.NodeId;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.clock.ClockStatus;
 import java.util.ArrayList;

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 8 on whole nodes. Every key belongs to partition 0. */
 class WrongClockTest {
@@ -128,6 +130,23 @@ class WrongClockTest {
     void keepsPurgeFloorOutOfFutureWhileBothSitesAreAhead() {
         stepClocks(cluster.getNodes(), YEAR);
         assertThat(getOffset(writeDocument(EAST, createKey(), PUT))).isGreaterThan(YEAR.minusDays(1));
+        deleteAndWaitForRetention(EAST);
+
+        stepClocks(cluster.getNodes(), YEAR.negated());
+
+        assertLaterWriteWins();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsPurgeFloorOutOfFutureAfterStartingWhileBothSitesAreAhead(boolean isStepRepeated) {
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        stepClocks(cluster.getNodes(), YEAR);
+        startStoppedNodes();
+        if (isStepRepeated) {
+            stepClocks(cluster.getNodes(), YEAR.negated());
+            stepClocks(cluster.getNodes(), YEAR);
+        }
         deleteAndWaitForRetention(EAST);
 
         stepClocks(cluster.getNodes(), YEAR.negated());

@@ -32,9 +32,12 @@ public final class VerdictFloors {
     /** Records that the verdicts on the writes to {@code key} up to {@code version}, from its site, may be erased. */
     public static void raiseFloor(LeaderState state, Key key, Version version) {
         var context = state.getContext();
+        if (version.timestamp() <= state.getValue(getField(context, version.site()))) {
+            return;
+        }
         boolean isFuture = HybridClock.isBeyondBound(
                 version.timestamp(),
-                context.getSiteTime().getFloorLimitNanos(),
+                state.getClock().getFloorLimit().getNanos(),
                 context.getSettings().clockSkewBound().toNanos());
         if (!isFuture || !context.getClusterVersion().isActive(ClusterVersion.V2)) {
             state.raiseValue(getField(context, version.site()), version.timestamp());
@@ -58,7 +61,7 @@ public final class VerdictFloors {
     /** Moves some of the keys' floors that are older than the tombstone retention into the partition's. */
     void mergeExpiredFloors() {
         var context = state.getContext();
-        long cutoffNanos = context.getTombstoneCutoffNanos();
+        long cutoffNanos = state.getClock().getFloorLimit().getTombstoneCutoffNanos();
         var rows = state.getCommitted()
                 .getTable(Table.KEY_VERDICT_FLOORS)
                 .scanRecords(cursor, null, ROWS_PER_PASS, Integer.MAX_VALUE);

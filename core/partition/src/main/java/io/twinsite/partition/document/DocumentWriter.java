@@ -5,6 +5,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -13,6 +14,7 @@ import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentWriter {
 
     private final LeaderState state;
+    private final BooleanSupplier mayHaveLostCasValues;
 
-    public DocumentWriter(LeaderState state) {
+    /** {@code mayHaveLostCasValues} tests whether clients may have seen CAS values that the partition has forgotten. */
+    public DocumentWriter(LeaderState state, BooleanSupplier mayHaveLostCasValues) {
         this.state = state;
+        this.mayHaveLostCasValues = mayHaveLostCasValues;
     }
 
     /** Returns the newest metadata. An absent key reads as deleted, with {@link Version#NONE} and CAS 0. */
@@ -46,12 +51,25 @@ public final class DocumentWriter {
 
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
     public long getTimestampFloor(DocumentMetadata current) {
-        return Math.max(current.version().timestamp(), state.getValue(HeaderField.PURGE_FLOOR));
+        long timestamp = current.version().timestamp();
+        return timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp;
     }
 
     long getNextCas(DocumentMetadata current, long timestamp) {
         long floor = Math.max(state.getValue(HeaderField.CAS_FLOOR), state.getValue(HeaderField.PURGE_FLOOR));
+        if (mayHaveLostCasValues.getAsBoolean()) {
+            // A forgotten CAS came from the hybrid clock, or counted up from a timestamp that was ahead of that clock.
+            var context = state.getContext();
+            long boundNanos = context.getSettings().clockSkewBound().toNanos();
+            floor = Math.max(floor, HybridClock.getNextTimestamp(timestamp, context.getWallNanos()) + boundNanos);
+        }
         return Math.max(timestamp, Math.max(current.cas(), floor) + 1);
+    }
+
+    /** Gives a live document a new CAS, as an import that changes no attribute would. */
+    public void advanceCas(Key key) {
+        var current = getMetadata(key);
+        writeImport(key, current, getNextCas(current, current.cas()), current.localAttributes());
     }
 
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */

@@ -15,9 +15,12 @@ public final class PartitionClock {
     private final LeaderState state;
     private final long boundNanos;
     private final FutureVersionCounter futureVersions;
+    private final LongConsumer returnRecorder;
     private LongConsumer returnListener = _ -> {};
 
-    public PartitionClock(LeaderState state) {
+    /** {@code returnRecorder} is called as the {@linkplain #setReturnListener return listener} is. */
+    public PartitionClock(LeaderState state, LongConsumer returnRecorder) {
+        this.returnRecorder = returnRecorder;
         this.state = state;
         this.boundNanos = state.getContext().getSettings().clockSkewBound().toNanos();
         this.futureVersions = new FutureVersionCounter(state);
@@ -59,6 +62,7 @@ public final class PartitionClock {
     private void scheduleCheck() {
         state.startTimer(CHECK_INTERVAL_NANOS, () -> {
             returnFromFuture(state.getContext().getWallNanos());
+            state.getClock().getFloorLimit().recordRunningTime();
             futureVersions.scanIfDue();
             scheduleCheck();
         });
@@ -77,6 +81,7 @@ public final class PartitionClock {
             state.setValue(
                     HeaderField.BRANCH_END_TIMESTAMP,
                     Math.min(nowNanos, state.getValue(HeaderField.BRANCH_END_TIMESTAMP)));
+            returnRecorder.accept(nowNanos);
             returnListener.accept(nowNanos);
         }
     }

@@ -10,11 +10,17 @@ public final class LeaderClock {
 
     private final LeaderState state;
     private final long offsetNanos;
+    private final FloorLimit floorLimit;
     private boolean isTimerRunning;
 
     LeaderClock(LeaderState state, long offsetNanos) {
         this.state = state;
         this.offsetNanos = offsetNanos;
+        this.floorLimit = new FloorLimit(state);
+    }
+
+    public FloorLimit getFloorLimit() {
+        return floorLimit;
     }
 
     public long getNanos() {

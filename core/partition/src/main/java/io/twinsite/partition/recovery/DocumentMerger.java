@@ -56,8 +56,13 @@ public final class DocumentMerger {
                 displacedVersions.sendIfUnseen(entry, current);
             }
             versionWriter.storeVersion(entry, current, vector);
-        } else if (!vector.equals(current.vector())) {
+            return;
+        }
+        if (!vector.equals(current.vector())) {
             documents.writeVector(entry.key(), current, vector);
+        }
+        if (merge.isIncomplete() && !current.deleted()) {
+            documents.advanceCas(entry.key());
         }
     }
 

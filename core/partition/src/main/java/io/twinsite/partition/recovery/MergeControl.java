@@ -13,8 +13,10 @@ import io.twinsite.partition.state.HeaderField;
 /**
  * The content of a {@link Mutation.Kind#MERGE_CONTROL} entry. The stream IDs tell a current entry from one that a
  * restored log repeats.
+ *
+ * @param argument the sender's purge floor, unless {@code step} defines another value
  */
-record MergeControl(int step, long senderStreamId, long receiverStreamId, long purgeFloor) {
+record MergeControl(int step, long senderStreamId, long receiverStreamId, long argument) {
     /** The sender has a new stream ID, and starts no more purges. */
     static final int REQUEST = 1;
     /** The sender starts no more purges, has resolved all the receiver's earlier entries, and now sends its documents. */
@@ -26,6 +28,15 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long p
     /** The sender has applied all the receiver's documents, so its later writes are newer than them. */
     static final int APPLIED = 5;
 
+    /** Carries the sender's {@link HeaderField#CLOCK_RETURN_ID}. This step and the later ones need cluster version 2. */
+    static final int CLOCK_RETURN = 6;
+
+    /** Carries the sender's {@link HeaderField#PEER_CLOCK_RETURN_ID}. */
+    static final int CLOCK_RETURN_ECHO = 7;
+
+    /** Carries the sender's floor limit. */
+    static final int FLOOR_LIMIT = 8;
+
     private static final Key ENTRY_KEY = Key.of("merge");
 
     static MergeControl decode(Mutation entry) {
@@ -33,12 +44,22 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long p
         return new MergeControl(reader.readByte(), reader.readLong(), reader.readLong(), reader.readLong());
     }
 
+    /** Returns whether the entry belongs to both of the receiver's present streams. */
+    boolean isCurrent(LeaderState state) {
+        return senderStreamId == state.getValue(HeaderField.INBOUND_STREAM_ID)
+                && receiverStreamId == state.getValue(HeaderField.OUTBOUND_STREAM_ID);
+    }
+
     static void appendStep(LeaderState state, int step) {
+        appendStep(state, step, state.getValue(HeaderField.PURGE_FLOOR));
+    }
+
+    static void appendStep(LeaderState state, int step, long argument) {
         var writer = new ByteWriter();
         writer.writeByte(step);
         writer.writeLong(state.getValue(HeaderField.OUTBOUND_STREAM_ID));
         writer.writeLong(state.getValue(HeaderField.INBOUND_STREAM_ID));
-        writer.writeLong(state.getValue(HeaderField.PURGE_FLOOR));
+        writer.writeLong(argument);
         state.appendMutation(
                 Mutation.Kind.MERGE_CONTROL,
                 ENTRY_KEY,

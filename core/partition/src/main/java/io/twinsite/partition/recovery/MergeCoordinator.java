@@ -36,6 +36,7 @@ public final class MergeCoordinator {
     private final LockManager locks;
     private final DocumentScan scan;
     private final DisplacedVersions displacedVersions;
+    private final ClockHistory clockHistory;
     private final BatchTask task;
     private Barrier barrier;
     private boolean isPollScheduled;
@@ -49,6 +50,7 @@ public final class MergeCoordinator {
         this.locks = locks;
         this.scan = new DocumentScan(state);
         this.displacedVersions = new DisplacedVersions(state, merge);
+        this.clockHistory = new ClockHistory(state);
         this.task = new BatchTask(state, this::runBatch);
         this.barrier = new Barrier(state, () -> true);
         if (merge.isMerging()) {
@@ -84,6 +86,7 @@ public final class MergeCoordinator {
 
     /** Restarts the merge, or joins one, because the other side has a new stream ID. */
     public void onPeerStreamReplaced() {
+        clockHistory.sendEcho();
         boolean isIntactSide = !merge.isMerging() || merge.isIntactSide();
         merge.markPeerStreamReplaced(isIntactSide);
         if (isIntactSide) {
@@ -98,15 +101,14 @@ public final class MergeCoordinator {
 
     public void handleControl(Mutation entry) {
         var control = MergeControl.decode(entry);
-        if (control.senderStreamId() != state.getValue(HeaderField.INBOUND_STREAM_ID)
-                || control.receiverStreamId() != state.getValue(HeaderField.OUTBOUND_STREAM_ID)) {
+        if (clockHistory.handleControl(control) || !control.isCurrent(state)) {
             return;
         }
         switch (control.step()) {
             case MergeControl.REQUEST, MergeControl.MUTUAL_REQUEST ->
                 handleRequest(control.step() == MergeControl.MUTUAL_REQUEST);
             case MergeControl.BEGIN -> handleBegin();
-            case MergeControl.END -> handleEnd(control.purgeFloor());
+            case MergeControl.END -> handleEnd(control.argument());
             case MergeControl.APPLIED -> handleApplied();
             default -> throw new MalformedDataException("unknown merge control: step=" + control.step());
         }
@@ -227,6 +229,7 @@ public final class MergeCoordinator {
             merge.setReceiveStep(MergeStep.DONE);
         }
         if (merge.getSendStep() == MergeStep.DRAINING) {
+            clockHistory.sendHistory();
             MergeControl.appendStep(state, MergeControl.BEGIN);
             scan.restart();
             merge.setSendStep(MergeStep.TRANSFERRING);

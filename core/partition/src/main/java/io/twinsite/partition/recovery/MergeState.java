@@ -36,6 +36,11 @@ public final class MergeState {
         return isMerging() && !isIntactSide();
     }
 
+    /** Returns whether clients may have seen CAS values that this side has forgotten. */
+    public boolean mayHaveLostCasValues() {
+        return isIncomplete() || FirstHandshake.isAwaited(state);
+    }
+
     /** Returns whether the other site went backward and has not confirmed this side's documents yet. */
     boolean isPeerIncomplete() {
         return isPeerStreamReplaced() && getSendStep() != MergeStep.DONE;

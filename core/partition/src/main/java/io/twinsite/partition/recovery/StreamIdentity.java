@@ -36,7 +36,7 @@ public final class StreamIdentity {
             // A queued write lands with its arrival time, so with a queue the previous, lower value stays.
             if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
                     && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-                state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, getPastTimestamp(HeaderField.HYBRID_CLOCK));
+                state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, state.getValue(HeaderField.HYBRID_CLOCK));
             }
         }
     }
@@ -109,18 +109,7 @@ public final class StreamIdentity {
             // The forgotten stream may have started from an older copy than this one.
             return 0;
         }
-        return isTargetVerified()
-                ? state.getValue(HeaderField.HYBRID_CLOCK)
-                : getPastTimestamp(HeaderField.BRANCH_END_TIMESTAMP);
-    }
-
-    /**
-     * Returns the timestamp in {@code field}, or 0 if it is ahead of the wall clock. A forgotten history may have lowered
-     * the hybrid clock from such a timestamp, to a value that this side cannot know.
-     */
-    private long getPastTimestamp(HeaderField field) {
-        long timestamp = state.getValue(field);
-        return timestamp <= state.getContext().getWallNanos() ? timestamp : 0;
+        return state.getValue(isTargetVerified() ? HeaderField.HYBRID_CLOCK : HeaderField.BRANCH_END_TIMESTAMP);
     }
 
     /** Takes a stream ID above both the present one and {@code knownStreamId}, which fences them at the target. */

@@ -61,7 +61,7 @@ public final class TombstonePurger {
         if (merge.isMerging()) {
             return false;
         }
-        long cutoffNanos = state.getContext().getTombstoneCutoffNanos();
+        long cutoffNanos = state.getClock().getFloorLimit().getTombstoneCutoffNanos();
         byte[] cutoffKey = ByteBuffer.allocate(Long.BYTES).putLong(cutoffNanos).array();
         var rows = state.getCommitted()
                 .getTable(Table.RECEIVED_TOMBSTONES)

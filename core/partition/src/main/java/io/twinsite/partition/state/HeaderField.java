@@ -77,5 +77,15 @@ public enum HeaderField {
     /** The highest CAS of a purged tombstone. */
     CAS_FLOOR,
     /** No version exceeds both this timestamp and {@link #HYBRID_CLOCK}; 0 if no such limit is known. */
-    FUTURE_VERSION_LIMIT
+    FUTURE_VERSION_LIMIT,
+    /** Rises whenever {@link #HYBRID_CLOCK} returns from the future; 0 if it never has. */
+    CLOCK_RETURN_ID,
+    /** The highest {@link #CLOCK_RETURN_ID} that the other site has streamed. */
+    PEER_CLOCK_RETURN_ID,
+    /** The value of {@link #ELAPSED_CLOCK} at which the floor limit's period ends, or 0 before the first period. */
+    FLOOR_LIMIT_PERIOD_END,
+    /** The lowest difference between the running time and {@link #ELAPSED_CLOCK} in that period. */
+    FLOOR_LIMIT_CURRENT_OFFSET,
+    /** As {@link #FLOOR_LIMIT_CURRENT_OFFSET}, for the period before. */
+    FLOOR_LIMIT_PREVIOUS_OFFSET
 }

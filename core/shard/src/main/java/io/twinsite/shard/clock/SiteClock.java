@@ -19,9 +19,6 @@ public final class SiteClock implements SiteTime {
     /** Frames that waited during a pause all carry old readings. This many evaluations outlast them. */
     private static final long STABLE_EVALUATION_COUNT = ClockSamples.EXPIRY_NANOS / EVALUATION_INTERVAL_NANOS + 1;
 
-    /** The time for which a large forward step that both sites made may still turn out to be wrong. */
-    private static final long FLOOR_LIMIT_DURATION_NANOS = TimeUnit.DAYS.toNanos(7);
-
     private final NodeId self;
     private final NodeClock clock;
     private final long boundNanos;
@@ -36,11 +33,6 @@ public final class SiteClock implements SiteTime {
     /** Keeps its last value while the other site is silent. */
     private OptionalLong remoteOffset = OptionalLong.empty();
 
-    /** The lowest running offset before any large step since the running time left {@link #originalOffsetNanos}. */
-    private OptionalLong floorLimitOffset = OptionalLong.empty();
-
-    private long originalOffsetNanos;
-    private long floorLimitEndNanos;
     private long nextEvaluationNanos;
     private long pendingStepEvaluationCount;
     private long siteTimeEvaluationCount;
@@ -102,9 +94,6 @@ public final class SiteClock implements SiteTime {
             source = Source.RUNNING_TIME;
         }
         followAgreedStep();
-        if (nowNanos - floorLimitEndNanos >= 0 || isNear(originalOffsetNanos, runningOffsetNanos)) {
-            floorLimitOffset = OptionalLong.empty();
-        }
     }
 
     /** Takes the site's time on an operator's word. Returns the step in nanoseconds, or nothing if the site has no time. */
@@ -140,11 +129,6 @@ public final class SiteClock implements SiteTime {
         }
         long offsetNanos = Math.min(siteOffset.getAsLong(), remoteOffset.getAsLong());
         return Math.min(getNanos(), clock.getMonotonicNanos() + offsetNanos);
-    }
-
-    @Override
-    public long getFloorLimitNanos() {
-        return Math.min(getNanos(), clock.getMonotonicNanos() + floorLimitOffset.orElse(runningOffsetNanos));
     }
 
     /** Returns this node's wall clock minus the site's time. Without one, the best other reference counts. */
@@ -221,16 +205,7 @@ public final class SiteClock implements SiteTime {
         return isNear(samples.findMajorityOffset(siteOffset.getAsLong()), siteOffset.getAsLong());
     }
 
-    // A process may have started ahead, so any offset that it has had may be the true one, and the lowest is the limit.
-    // A return to the original offset removes the limit, so the correction of a backward step limits nothing.
     private void followSiteTime() {
-        if (isFar(siteOffset, runningOffsetNanos)) {
-            if (floorLimitOffset.isEmpty()) {
-                originalOffsetNanos = runningOffsetNanos;
-            }
-            floorLimitOffset = OptionalLong.of(Math.min(runningOffsetNanos, floorLimitOffset.orElse(Long.MAX_VALUE)));
-            floorLimitEndNanos = clock.getMonotonicNanos() + FLOOR_LIMIT_DURATION_NANOS;
-        }
         runningOffsetNanos = siteOffset.getAsLong();
         source = Source.RUNNING_TIME;
     }

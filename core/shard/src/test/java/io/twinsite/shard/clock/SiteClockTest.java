@@ -79,30 +79,16 @@ final class SiteClockTest implements NodeClock {
         runWithOffsets(YEAR, YEAR);
         assertThat(getRunningOffset()).isEqualTo(YEAR);
         assertThat(siteClock.isConfirmed()).isTrue();
-        assertThat(siteClock.getFloorLimitNanos()).isEqualTo(getTrueNanos());
     }
 
     @Test
-    void limitsFloorToCorrectedTimeAfterStartingAhead() {
+    void followsCorrectionAfterStartingAhead() {
         siteClock.recordRunningTime(2, getTrueNanos() + STEP.toNanos());
         assertThat(getRunningOffset()).isEqualTo(STEP);
-        runWithOffsets(Duration.ZERO, Duration.ZERO);
-
-        runWithOffsets(YEAR, YEAR);
-
-        assertThat(getRunningOffset()).isEqualTo(YEAR);
-        assertThat(siteClock.getFloorLimitNanos()).isEqualTo(getTrueNanos());
-    }
-
-    @Test
-    void removesFloorLimitAfterReturningToOriginalTime() {
-        runWithOffsets(Duration.ZERO, Duration.ZERO);
-        runWithOffsets(STEP.negated(), STEP.negated());
-        runWithOffsets(YEAR, YEAR);
 
         runWithOffsets(Duration.ZERO, Duration.ZERO);
 
-        assertThat(siteClock.getFloorLimitNanos()).isEqualTo(getTrueNanos());
+        assertThat(getRunningOffset()).isZero();
     }
 
     @Test

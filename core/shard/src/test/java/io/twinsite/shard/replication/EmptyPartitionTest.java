@@ -64,6 +64,52 @@ class EmptyPartitionTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 3600})
+    void keepsCasAboveForgottenImport(int clockOffsetSeconds) {
+        intact.clockOffsetNanos = Duration.ofSeconds(clockOffsetSeconds).toNanos();
+        intact.writeDocument("pallet", "original");
+        emptied.writeDocument("other", "reveals the loss");
+        pair.waitUntilConverged();
+        long importCas = emptied.importDocument("pallet");
+
+        emptied.wipeDisks();
+        pair.waitUntilConverged();
+
+        assertThat(emptied.getCas("pallet")).isGreaterThan(importCas);
+    }
+
+    @Test
+    void keepsCasAboveForgottenImportIfBacklogReplacesMerge() {
+        pair.waitUntilConverged();
+        emptied.linkStalled = true;
+        intact.writeDocument("pallet", "original");
+        pair.advanceTime(Duration.ofSeconds(1));
+        long importCas = emptied.importDocument("pallet");
+
+        emptied.outgoingFrames.clear();
+        emptied.wipeDisks();
+        pair.waitUntilConverged();
+
+        assertThat(emptied.getStreamId()).isZero();
+        assertThat(emptied.getCas("pallet")).isGreaterThan(importCas);
+    }
+
+    @Test
+    void purgesNoFutureTombstoneIfWipedWhileBothSitesAreAhead() {
+        emptied.writeDocument("pallet", "original");
+        pair.advanceTime(OBSERVATION);
+        emptied.clockOffsetNanos = Duration.ofDays(365).toNanos();
+        intact.clockOffsetNanos = emptied.clockOffsetNanos;
+        emptied.wipeDisks();
+        pair.waitUntilConverged();
+
+        intact.writeDocument("pallet", null);
+        pair.advanceTime(OBSERVATION);
+
+        assertThat(emptied.getStatus().tombstoneCount()).isOne();
+    }
+
+    @ParameterizedTest
     @EnumSource
     void neverAcceptsInsertOfExistingKeyIfPeerOpensItsStreamLate(History history) {
         wipeWithLinkCut(history);

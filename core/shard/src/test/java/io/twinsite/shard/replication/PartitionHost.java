@@ -1,5 +1,7 @@
 package io.twinsite.shard.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
@@ -13,6 +15,7 @@ import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
@@ -193,6 +196,19 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
             case Response.Failure failure -> failure.code().name();
             default -> response.getClass().getSimpleName();
         };
+    }
+
+    /** Sets a local attribute, and returns the CAS that this gives the document. */
+    long importDocument(String key) {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+        List<String> answers = submitRequest(new Request.Write(Key.of(key), edit, Condition.EXISTS));
+        pair.advanceTime(Duration.ofMillis(200));
+        assertThat(answers).containsExactly("Written");
+        return getCas(key);
+    }
+
+    long getCas(String key) {
+        return getDocumentTable().getMetadata(Key.of(key)).cas();
     }
 
     void lockDocument(String key, Duration duration) {

@@ -71,6 +71,59 @@ class RestoredSiteTest {
         assertThat(pair.describeConflicts()).contains("RECOVERY forgotten");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsForgottenVersionIfFutureClockOfBackupHasPassed(boolean isPeerRebuilt) {
+        writeWithFutureClock(Duration.ofSeconds(30));
+        Backup backup = restored.createBackup();
+        correctClock();
+        if (isPeerRebuilt) {
+            intact.wipeDisks();
+            pair.waitUntilConverged();
+        }
+
+        replaceForgottenVersion(backup, Duration.ofSeconds(40));
+
+        assertThat(pair.describeConflicts()).contains("RECOVERY forgotten");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsNoCausalOverwriteIfBackupFollowsClockCorrection(boolean wasCorrectionForgotten) {
+        writeWithFutureClock(Duration.ofSeconds(30));
+        Backup futureBackup = restored.createBackup();
+        correctClock();
+        if (wasCorrectionForgotten) {
+            pair.advanceTime(Duration.ofSeconds(40));
+            restored.restoreBackup(futureBackup);
+        }
+        restored.writeDocument("retained", "old");
+        pair.waitUntilConverged();
+        restoreWithLinkCut(true);
+
+        restored.writeDocument("retained", "new");
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3600})
+    void keepsCasAboveForgottenImports(int clockOffsetSeconds) {
+        intact.clockOffsetNanos = Duration.ofSeconds(clockOffsetSeconds).toNanos();
+        intact.writeDocument("retained", "old");
+        Backup backup = createBackup();
+        restored.writeDocument("pallet", "forgotten");
+        long retainedCas = restored.importDocument("retained");
+        long forgottenCas = restored.importDocument("pallet");
+
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(restored.getCas("retained")).isGreaterThan(retainedCas);
+        assertThat(restored.getCas("pallet")).isGreaterThan(forgottenCas);
+    }
+
     @Test
     void recordsForgottenVersionThatQueuedWriteReplacesAfterFailover() {
         restoreWithLinkCut(true);
