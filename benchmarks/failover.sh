@@ -1,13 +1,16 @@
 #!/usr/bin/env bash
-# Measures the longest write stall that the official Java SDK sees while a node is paused, and another is killed.
-# `twinsite bench` supplies the background load and checks the promises. The script fails if either client fails.
+# Measures the write stalls and failures that the official Java SDK sees during `twinsite bench --scenario node-fault`,
+# which supplies the background load and checks the promises. The script fails if either client fails.
 #
-#   failover.sh [RATE]   background writes per second per site; by default 70% of the peak, which it measures first
+#   failover.sh [RATE [FAULT...]]
+#
+# RATE is in writes per second per site; if empty, 70% of the peak, which is measured first. FAULT is a value of
+# --fault; by default pause, then kill.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
 readonly PERCENT_OF_PEAK=70 SITE_COUNT=2 SDK_RATE=1000
-readonly PRELOAD_SECONDS=20 PERIOD_SECONDS=10 WARMUP_PERIODS=2 MEASURED_PERIODS=10
+readonly PRELOAD_SECONDS=20 PERIOD_SECONDS=10 WARMUP_PERIODS=2 MEASURED_PERIODS=6
 
 # Prints the saturation rate of both sites together.
 measure_peak_rate() {
@@ -18,32 +21,27 @@ sleep_until() {
   sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))
 }
 
-# Runs `twinsite node` with the remaining arguments, early in the measured period with index $1.
-run_node_command() {
-  sleep_until $((start_time + (WARMUP_PERIODS + $1) * PERIOD_SECONDS + PERIOD_SECONDS / 3))
-  bin/twinsite node "${@:2}"
+measure_fault() {
+  local start_time=$((EPOCHSECONDS + PRELOAD_SECONDS))
+  run_bench --scenario node-fault --fault "$1" --rate "$rate" --start-at "$(date --utc --date "@$start_time" +%FT%TZ)" \
+    --warmup $((WARMUP_PERIODS * PERIOD_SECONDS))s --duration $((MEASURED_PERIODS * PERIOD_SECONDS))s &
+  local bench_pid=$!
+  sleep_until "$start_time"
+  run_benchmark_class SdkBenchmark "$TWINSITE_DIRECTORY/cluster.json" "$SDK_RATE" \
+    $((WARMUP_PERIODS + MEASURED_PERIODS)) "$PERIOD_SECONDS"
+  wait "$bench_pid"
 }
 
 build_benchmarks
 start_twinsite --link-delay 40ms
 rate=${1:-}
+faults=("${@:2}")
+((${#faults[@]} > 0)) || faults=(pause kill)
 if [[ -z $rate ]]; then
   peak_rate=$(measure_peak_rate)
   rate=$((peak_rate * PERCENT_OF_PEAK / 100 / SITE_COUNT))
   echo "peak_writes_per_second=$peak_rate rate_per_site=$rate"
 fi
-start_time=$((EPOCHSECONDS + PRELOAD_SECONDS))
-run_bench --rate "$rate" --ignore-service-level --start-at "$(date --utc --date "@$start_time" +%FT%TZ)" \
-  --warmup $((WARMUP_PERIODS * PERIOD_SECONDS))s --duration $((MEASURED_PERIODS * PERIOD_SECONDS))s &
-bench_pid=$!
-sleep_until "$start_time"
-run_benchmark_class SdkBenchmark "$TWINSITE_DIRECTORY/cluster.json" "$SDK_RATE" \
-  $((WARMUP_PERIODS + MEASURED_PERIODS)) "$PERIOD_SECONDS" &
-sdk_pid=$!
-
-run_node_command 1 pause east-2
-run_node_command 2 resume east-2
-run_node_command 4 kill west-2
-run_node_command 5 start west-2
-wait "$sdk_pid"
-wait "$bench_pid"
+for fault in "${faults[@]}"; do
+  measure_fault "$fault"
+done

@@ -11,6 +11,13 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: docs/runbook.md#node_unreachable
 
+      - alert: TwinsiteNodeUnhealthy
+        expr: avg_over_time(twinsite_node_unhealthy[2m]) > 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has handed over its leaderships: {{ $labels.reason }}."
+          runbook: docs/runbook.md#node_unhealthy
+
       - alert: TwinsitePeerUnreachable
         expr: twinsite_disconnected_peers > on (site) group_left min by (site) (twinsite_disconnected_peers)
         for: 1m

@@ -518,6 +518,19 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/RecoveryPlan" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/faults/node:
+    put:
+      operationId: setNodeFaults
+      summary: Make this node emulate a slow disk, a full disk or a bad network; needs fault_injection in its configuration
+      x-permission: administer
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NodeFaults" } } }
+      responses:
+        "200":
+          description: The faults now in force.
+          content: { application/json: { schema: { $ref: "#/components/schemas/NodeFaults" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/faults/clock:
     put:
       operationId: setClockOffset
@@ -635,6 +648,7 @@ components:
           enum:
             - site_unreachable
             - node_unreachable
+            - node_unhealthy
             - peer_unreachable
             - disk_stalled
             - partition_leaderless
@@ -670,6 +684,13 @@ components:
           description: The line is the document's state after changes that are no longer retained, which may be writes, imports or both.
         version: { $ref: "#/components/schemas/Version" }
         cas: { $ref: "#/components/schemas/Decimal" }
+    NodeFaults:
+      type: object
+      properties:
+        sync_delay_millis: { type: integer, format: int64, minimum: 0, maximum: 10000 }
+        send_delay_millis: { type: integer, format: int64, minimum: 0, maximum: 10000 }
+        blocked_nodes: { type: array, items: { type: string } }
+        disk_full: { type: boolean }
     ClockOffset:
       type: object
       properties:

@@ -9,6 +9,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
+import io.twinsite.server.health.HealthService;
 import io.twinsite.server.kv.KvChannelInitializer;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.peer.ClusterMembers;
@@ -56,6 +57,7 @@ final class NodeServer {
     private final DictionaryRegistry dictionaries = new DictionaryRegistry(
             CompressionSettings.DEFAULTS,
             task -> Thread.ofPlatform().name("dictionary-trainer").daemon().start(task));
+    private final HealthService health = new HealthService();
     private final ListeningPort peerPort;
     private final ListeningPort kvPort;
     private final ListeningPort httpPort;
@@ -98,6 +100,7 @@ final class NodeServer {
                 leaders,
                 new ClusterRpc(controlLoop, identity, members),
                 storage,
+                health,
                 new ShardGroup(runners, config.partitionCount()));
     }
 
@@ -135,6 +138,7 @@ final class NodeServer {
                         Thread.ofPlatform().name("disk-monitor").daemon().factory())
                 .scheduleWithFixedDelay(
                         this::publishDiskState, 0, DiskMonitor.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        health.startChecks(services, controlLoop, this::haltNode);
         storage.getWal().startWriter(Duration.ZERO, index -> runners.get(index).notifyWalSynced(), this::haltNode);
         runners.forEach(ShardRunner::startTicking);
     }
@@ -157,6 +161,7 @@ final class NodeServer {
                         dictionaries,
                         transport,
                         leaders,
+                        health.getHealth(),
                         storage.getClusterVersion()));
     }
 

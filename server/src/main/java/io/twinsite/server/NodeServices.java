@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
+import io.twinsite.server.health.HealthService;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.security.Authenticator;
@@ -22,6 +23,7 @@ public record NodeServices(
         LeaderDirectory leaders,
         ClusterRpc rpc,
         NodeStorage storage,
+        HealthService health,
         ShardGroup shards) {
     /** Returns the TLS context of the KV and HTTP ports, or null if the node is configured without TLS. */
     public @Nullable SslContext createClientPortTls() {

@@ -128,10 +128,6 @@ public final class NodeStorage {
         return engine.getKeyValueScrubProgress();
     }
 
-    public long getWalStallMillis() {
-        return wal.getCommitAgeMillis();
-    }
-
     public long getWalBytes() {
         return wal.getLog().getDiskBytes();
     }

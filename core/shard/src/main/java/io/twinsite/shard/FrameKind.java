@@ -12,7 +12,8 @@ public enum FrameKind {
     RPC_RESPONSE(5),
     SPACE_REPORT(6),
     RECORD_REPAIR(7),
-    RUNNING_TIME(9);
+    RUNNING_TIME(9),
+    HEALTH_PROBE(30);
 
     private static final FrameKind[] KINDS = values();
 

@@ -27,6 +27,7 @@ import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.LinkAddress;
 import io.twinsite.shard.clock.ClockExchange;
 import io.twinsite.shard.clock.SiteClock;
+import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.repair.RecordRepairer;
 import io.twinsite.shard.replication.PartitionChangeSource;
 import io.twinsite.shard.replication.PartitionTargetStore;
@@ -67,6 +68,7 @@ public final class Shard implements AutoCloseable {
     private final LeaderAnnouncer announcer;
     private final SiteClock siteClock;
     private final ClockExchange clockExchange;
+    private final NodeHealth health;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
@@ -79,6 +81,7 @@ public final class Shard implements AutoCloseable {
         this.id = new ShardId(shardIndex, settings.shardCount());
         this.settings = settings;
         this.clock = environment.clock();
+        this.health = environment.health();
         this.salvageStore = environment.salvage();
         Site site = settings.self().site();
         ShardTransport transport = environment.transport();
@@ -260,9 +263,12 @@ public final class Shard implements AutoCloseable {
     /** Advances timers. Call it every {@link #TICK_INTERVAL_MILLIS}. */
     public void tick() {
         clockExchange.tick();
-        boolean isWithinBound = Math.abs(getClockSkewMillis())
-                <= settings.store().clockSkewBound().toMillis();
-        raft.setLeadershipEligible(isWithinBound && !isDrained && siteSpace.getLocalLevel() == SpaceLevel.AVAILABLE);
+        if (getIndex() == 0) {
+            boolean isClockSkewed = Math.abs(getClockSkewMillis())
+                    > settings.store().clockSkewBound().toMillis();
+            health.recordLocalState(siteSpace.getLocalLevel() != SpaceLevel.AVAILABLE, isClockSkewed);
+        }
+        raft.setLeadershipEligible(!isDrained && health.isHealthy());
         persistence.tick(clock.getMonotonicNanos());
         damageBarrier.reportStoredDamage();
         raft.tick();

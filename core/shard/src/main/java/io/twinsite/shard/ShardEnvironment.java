@@ -4,6 +4,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.salvage.SalvageStore;
+import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.wal.WriteAheadLog;
@@ -23,4 +24,5 @@ public record ShardEnvironment(
         DictionaryRegistry dictionaries,
         ShardTransport transport,
         LeaderDirectory leaders,
+        NodeHealth health,
         ClusterVersion clusterVersion) {}

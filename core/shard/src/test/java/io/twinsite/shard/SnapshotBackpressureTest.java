@@ -16,6 +16,7 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryDisk;
@@ -111,6 +112,7 @@ class SnapshotBackpressureTest implements NodeClock {
                         new DictionaryRegistry(CompressionSettings.DEFAULTS, Runnable::run),
                         transport,
                         new LeaderDirectory(Site.EAST, 1),
+                        new NodeHealth(),
                         new ClusterVersion(ClusterVersion.V2)));
         shard.openReplicas(List.of(Membership.ofVoters(List.of(1, 2, 3), 1)));
         nodes.put(number, new Node(shard, wal, engine));

@@ -20,6 +20,20 @@ class FaultScenariosIT {
     }
 
     @Test
+    void nodeWithSlowSyncHandsOverItsLeaderships() {
+        BenchReport report = runBench(
+                CLUSTER,
+                "--scenario=node-fault",
+                "--fault=slow-sync",
+                "--fault-at=2s",
+                "--fault-duration=10s",
+                "--duration=12s");
+
+        assertThat(report.getFaultSummary().handoverMillis()).isNotNull();
+        assertThat(report.getFaultSummary().settled().acknowledgedCount()).isPositive();
+    }
+
+    @Test
     void serviceRecoversFromOverload() {
         BenchReport report = runBench(CLUSTER, "--scenario=overload", "--warmup=1s", "--scale=0.02");
 

@@ -6,6 +6,7 @@ public record Alert(Cause cause, String site, String message) {
     public enum Cause {
         SITE_UNREACHABLE,
         NODE_UNREACHABLE,
+        NODE_UNHEALTHY,
         PEER_UNREACHABLE,
         DISK_STALLED,
         PARTITION_LEADERLESS,

@@ -111,6 +111,9 @@ public final class ApiPaths {
     /** PUT takes a {@link ClockOffset}. Refused unless the node is configured with {@code fault_injection}. */
     public static final String CLOCK_FAULT = "/v1/faults/clock";
 
+    /** {@code PUT} takes and returns {@link NodeFaults}. */
+    public static final String NODE_FAULTS = "/v1/faults/node";
+
     public static final String OPENAPI = "/openapi.json";
     public static final String METRICS = "/metrics";
 

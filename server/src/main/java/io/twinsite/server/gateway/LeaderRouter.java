@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Runs procedures at partition leaders, and retries while a leader changes. */
@@ -26,6 +25,7 @@ public final class LeaderRouter {
     private static final int MAX_LISTED_PARTITIONS = 8;
 
     private final NodeServices services;
+    private final LeaderLocator locator;
 
     /**
      * The time limits of a call.
@@ -54,6 +54,7 @@ public final class LeaderRouter {
 
     public LeaderRouter(NodeServices services) {
         this.services = services;
+        this.locator = new LeaderLocator(services);
     }
 
     public static String describeMissingPartitions(Site site, Collection<Integer> partitions) {
@@ -80,9 +81,14 @@ public final class LeaderRouter {
     public <A, R> R callLeader(Site site, Key key, Procedure<A, R> procedure, A argument, Policy policy) {
         int partition = getPartition(key);
         var deadline = Deadline.fromNow(policy.retryTimeout());
-        while (true) {
+        for (int attemptIndex = 0; ; attemptIndex++) {
             try {
-                return callOnce(getLeader(site, partition), List.of(partition), procedure, argument, policy);
+                return callOnce(
+                        locator.findLeader(site, partition, attemptIndex),
+                        List.of(partition),
+                        procedure,
+                        argument,
+                        policy);
             } catch (NotLeaderException | RpcException failure) {
                 String context =
                         "site=%s, partition=%d, cause=%s".formatted(site.getName(), partition, failure.getMessage());
@@ -107,9 +113,9 @@ public final class LeaderRouter {
         var deadline = Deadline.fromNow(policy.retryTimeout());
         var missingPartitions = new TreeSet<>(partitions);
         var results = new ArrayList<R>();
+        int attemptIndex = 0;
         do {
-            var partitionsByLeader =
-                    missingPartitions.stream().collect(Collectors.groupingBy(partition -> getLeader(site, partition)));
+            var partitionsByLeader = locator.groupByLeader(site, List.copyOf(missingPartitions), attemptIndex++);
             List<Optional<R>> outcomes = Blocking.mapConcurrently(partitionsByLeader.entrySet(), group -> {
                 try {
                     return Optional.of(callOnce(
@@ -147,19 +153,21 @@ public final class LeaderRouter {
 
     // A paused node keeps its connections open. Once it is deposed, it gets one more interval to answer.
     private byte[] awaitWhileLeader(CompletableFuture<byte[]> reply, NodeId leader, List<Integer> partitions) {
+        // The directory says nothing about a leader that only a peer named.
+        boolean wasListed = isListedAsLeader(leader, partitions);
         boolean isDeposed = false;
         while (!Blocking.awaitCompletion(reply, LEADER_CHECK_INTERVAL)) {
             if (isDeposed) {
                 throw new RpcException(leader + " lost leadership and did not answer", true);
             }
-            isDeposed = partitions.stream()
-                    .noneMatch(partition -> getLeader(leader.site(), partition).equals(leader));
+            isDeposed = wasListed && !isListedAsLeader(leader, partitions);
         }
         return Blocking.awaitResult(reply);
     }
 
-    private NodeId getLeader(Site site, int partition) {
-        return new NodeId(site, services.leaders().getLeader(site, partition));
+    private boolean isListedAsLeader(NodeId node, List<Integer> partitions) {
+        return partitions.stream()
+                .anyMatch(partition -> services.leaders().getLeader(node.site(), partition) == node.number());
     }
 
     private boolean waitBeforeRetry(Site site, Deadline deadline) {

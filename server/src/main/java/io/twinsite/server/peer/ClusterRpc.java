@@ -6,6 +6,7 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.health.HealthMonitor;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,12 +37,30 @@ public final class ClusterRpc implements PeerListener {
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
     private final Set<NodeId> connectedPeers = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
+    private final RpcRelay relay;
+    private volatile @Nullable HealthMonitor healthMonitor;
     private long nextCallId;
 
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
         this.self = identity.self();
         this.eventLoop = eventLoop;
         lane = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
+        relay = new RpcRelay(self, members, this);
+        handlers.put(RpcRelay.METHOD, relay::forwardCall);
+    }
+
+    /** Call it on this lane's event loop. */
+    public void sendHealthProbe(NodeId target, byte[] frame) {
+        lane.sendFrame(target, 0, FrameKind.HEALTH_PROBE, frame, frame.length);
+    }
+
+    public RpcRelay getRelay() {
+        return relay;
+    }
+
+    /** Sets the receiver of health probes, which this lane's event loop must own. */
+    public void setHealthMonitor(HealthMonitor monitor) {
+        healthMonitor = monitor;
     }
 
     public PeerChannel getPeerChannel() {
@@ -60,6 +80,10 @@ public final class ClusterRpc implements PeerListener {
 
     /** Returns the handler's result or an {@link RpcException}. Dependent stages must not block. */
     public CompletableFuture<byte[]> callNode(NodeId target, String method, byte[] request, Duration timeout) {
+        return relay.callNode(target, method, request, timeout);
+    }
+
+    CompletableFuture<byte[]> callDirectly(NodeId target, String method, byte[] request, Duration timeout) {
         var result = new CompletableFuture<byte[]>();
         eventLoop.execute(() -> {
             long callId = nextCallId++;
@@ -79,6 +103,12 @@ public final class ClusterRpc implements PeerListener {
         switch (kind) {
             case RPC_REQUEST -> receiveRequest(connection, frame);
             case RPC_RESPONSE -> receiveResponse(frame);
+            case HEALTH_PROBE -> {
+                HealthMonitor monitor = healthMonitor;
+                if (monitor != null) {
+                    monitor.receiveFrame(connection.getPeer(), buffer, length);
+                }
+            }
             default -> throw new MalformedDataException("frame does not belong on the RPC lane: kind=" + kind);
         }
     }

@@ -13,6 +13,8 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +46,10 @@ public final class PeerChannel {
     private final Map<NodeId, Integer> shardCountsByPeer = new HashMap<>();
     private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
 
+    // Faults for tests and benchmarks.
+    private volatile Set<NodeId> blockedPeers = Set.of();
+    private volatile long sendDelayNanos;
+
     public PeerChannel(
             int channelIndex,
             EventLoop eventLoop,
@@ -65,8 +71,27 @@ public final class PeerChannel {
                 this::reconcileConnections, 0, REDIAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** Drops the frames to {@code peers} and delays all others, for fault injection. May be called from any thread. */
+    public void injectFaults(Set<NodeId> peers, Duration sendDelay) {
+        blockedPeers = peers;
+        sendDelayNanos = sendDelay.toNanos();
+    }
+
     /** Returns false if the frame was certainly not sent. {@code shardIndex} is 0 on the RPC channel. */
     public boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] buffer, int length) {
+        if (blockedPeers.contains(peer)) {
+            return true;
+        }
+        if (sendDelayNanos > 0) {
+            byte[] frame = Arrays.copyOf(buffer, length);
+            var _ = eventLoop.schedule(
+                    () -> writeFrame(peer, shardIndex, kind, frame, length), sendDelayNanos, TimeUnit.NANOSECONDS);
+            return true;
+        }
+        return writeFrame(peer, shardIndex, kind, buffer, length);
+    }
+
+    private boolean writeFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] buffer, int length) {
         PeerConnection connection = connections.get(new Endpoint(peer, shardIndex));
         return connection != null && connection.sendFrame(kind, buffer, length);
     }

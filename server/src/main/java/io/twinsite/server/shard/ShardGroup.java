@@ -3,6 +3,7 @@ package io.twinsite.server.shard;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.shard.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,10 @@ public final class ShardGroup {
         return runners.stream()
                 .map(runner -> runner.getLatencies().getHistogram(stage))
                 .toList();
+    }
+
+    public List<PeerChannel> listPeerChannels() {
+        return runners.stream().map(ShardRunner::getPeerChannel).toList();
     }
 
     /** Runs {@code action} on every shard. */

@@ -5,21 +5,26 @@ import io.twinsite.protocol.http.Alert;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.health.HealthStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Collects the {@link NodeHealth} of many nodes. */
+/** Collects the {@link HealthReport} of many nodes. */
 public final class HealthCollector {
     private final NodeServices services;
-    private final DiskProbe diskProbe;
-    private final NodePoll<NodeHealth> poll;
+
+    private final NodePoll<HealthReport> poll;
 
     public HealthCollector(NodeServices services) {
         this.services = services;
-        diskProbe = DiskProbe.forDirectory(services.config().dataDirectory());
+
         poll = NodePoll.register(
-                services, "status.health", NodeHealth.class, StatusCollector.REPORT_TIMEOUT, this::measureLocalHealth);
+                services,
+                "status.health",
+                HealthReport.class,
+                StatusCollector.REPORT_TIMEOUT,
+                this::measureLocalHealth);
     }
 
     /** Returns the numbers of this site's nodes whose disks are stalled. */
@@ -31,14 +36,15 @@ public final class HealthCollector {
     }
 
     List<Alert> findAlerts(List<Site> sites) {
-        return NodeHealth.findAlerts(poll.collectReports(services.members().getNodeIds(sites)));
+        return HealthReport.findAlerts(poll.collectReports(services.members().getNodeIds(sites)));
     }
 
-    NodeHealth measureLocalHealth() {
+    HealthReport measureLocalHealth() {
+        HealthStatus status = services.health().getHealth().getStatus();
         List<NodeId> disconnectedPeers = services.members().getNodeIds().stream()
-                .filter(node -> !services.rpc().isConnected(node))
+                .filter(node -> !services.rpc().isConnected(node)
+                        || status.unreachableNodes().contains(node))
                 .toList();
-        long probeMillis = diskProbe.measureStallMillis(NodeHealth.DISK_STALL_THRESHOLD);
-        return new NodeHealth(Math.max(probeMillis, services.storage().getWalStallMillis()), disconnectedPeers);
+        return new HealthReport(status, disconnectedPeers);
     }
 }

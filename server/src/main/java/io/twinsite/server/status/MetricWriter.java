@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.shard.NodeId;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +71,16 @@ final class MetricWriter {
                 .help(help)
                 .dataPoint(dataPoint)
                 .build());
+    }
+
+    /** Reports one series for each value of the label {@code labelName}. */
+    void addGauges(String name, String help, String labelName, Map<String, Number> valuesByLabel) {
+        var gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        valuesByLabel.forEach((label, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(labels.add(labelName, label))
+                .value(value.doubleValue())
+                .build()));
+        snapshots.metricSnapshot(gauge.build());
     }
 
     void addCounter(String name, String help, long value) {

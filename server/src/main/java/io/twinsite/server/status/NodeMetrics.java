@@ -7,9 +7,14 @@ import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.protocol.http.ClockSummary;
 import io.twinsite.protocol.http.NodeStatus;
+import io.twinsite.shard.health.HealthReason;
+import io.twinsite.shard.health.Latencies;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Converts one node's report to Prometheus metrics. Only leaders count a partition, so a site's nodes sum to its total. */
 final class NodeMetrics {
@@ -21,7 +26,7 @@ final class NodeMetrics {
         this.metrics = metrics;
     }
 
-    static MetricSnapshots createSnapshots(NodeReport report, NodeHealth health) {
+    static MetricSnapshots createSnapshots(NodeReport report, HealthReport health) {
         var metrics = new MetricWriter(report);
         var node = new NodeMetrics(report, metrics);
         node.addNodeMetrics();
@@ -33,8 +38,31 @@ final class NodeMetrics {
         return metrics.buildSnapshots();
     }
 
-    private void addHealthMetrics(NodeHealth health) {
-        metrics.addGauge("disk_stall_seconds", "Age of the oldest unfinished sync.", health.diskStallMillis() / 1e3);
+    private void addHealthMetrics(HealthReport health) {
+        metrics.addGauge(
+                "disk_stall_seconds",
+                "Age of the oldest unfinished sync.",
+                health.status().syncAgeMillis() / 1e3);
+        metrics.addGauges(
+                "node_unhealthy",
+                "1 while the node hands over its leaderships for this reason.",
+                "reason",
+                Stream.of(HealthReason.values())
+                        .collect(Collectors.toMap(
+                                HealthReason::getLabel,
+                                reason -> health.status().hasReason(reason) ? 1 : 0)));
+        Latencies latencies = health.status().latencies();
+        metrics.addGauges(
+                "health_latency_seconds",
+                "The medians that the node compares with those of its peers.",
+                "signal",
+                Map.of(
+                        "sync",
+                        latencies.syncNanos() / 1e9,
+                        "pause",
+                        latencies.pauseNanos() / 1e9,
+                        "round_trip",
+                        latencies.roundTripNanos() / 1e9));
         metrics.addGauge(
                 "disconnected_peers",
                 "Nodes of either site to which the node has no connection.",

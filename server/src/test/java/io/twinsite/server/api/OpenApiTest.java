@@ -35,6 +35,7 @@ import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.SystemClock;
+import io.twinsite.server.health.HealthService;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
@@ -195,6 +196,7 @@ class OpenApiTest {
                 new LeaderDirectory(Site.EAST, 1),
                 new ClusterRpc(new EmbeddedChannel().eventLoop(), identity, members),
                 null,
+                new HealthService(),
                 new ShardGroup(List.of(), 1));
     }
 }

@@ -16,6 +16,7 @@ import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.clock.ClockStatus;
+import io.twinsite.shard.health.HealthStatus;
 import io.twinsite.shard.repair.RepairStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -222,7 +223,8 @@ class AlertRulesTest {
     void prometheusRulesUseOnlyExportedMetrics() throws IOException {
         String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
         List<String> exportedNames =
-                NodeMetrics.createSnapshots(createNodeReport(), new NodeHealth(0, List.of())).stream()
+                NodeMetrics.createSnapshots(createNodeReport(), new HealthReport(HealthStatus.INITIAL, List.of()))
+                        .stream()
                         .map(snapshot -> snapshot.getMetadata().getName())
                         .toList();
 

@@ -8,9 +8,13 @@ import io.twinsite.simulation.cluster.ClusterSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.fault.Degradation;
+import io.twinsite.simulation.fault.DegradationFaults;
 import io.twinsite.simulation.fault.FaultInjector;
 import io.twinsite.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,12 +31,14 @@ public final class Simulation {
     private static final int QUIESCENT_CHECK_COUNT = 4;
 
     private static final int NEW_KEY_COUNT = 8;
+    private static final double DEGRADATION_TRIAL_PROBABILITY = 0.06;
 
     private final Scheduler scheduler;
     private final SimulatedCluster cluster;
     private final Invariants invariants;
     private final Workload workload;
     private final FaultInjector faults;
+    private final Consumer<String> logger;
 
     /**
      * The outcome of a run.
@@ -48,6 +54,7 @@ public final class Simulation {
             @Nullable Throwable failure) {}
 
     private Simulation(long seed, int nodesPerSite, Consumer<String> logger) {
+        this.logger = logger;
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite));
         invariants = new Invariants(cluster);
@@ -78,8 +85,15 @@ public final class Simulation {
 
     private void runPhases() {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+        boolean hasDegradationTrial = scheduler.drawBoolean(DEGRADATION_TRIAL_PROBABILITY);
+        if (hasDegradationTrial) {
+            runFor(DegradationTrial.PREPARATION_TIME);
+        }
         workload.startRequests();
         runFor(WARM_UP_DURATION);
+        if (hasDegradationTrial) {
+            runDegradationTrial();
+        }
         faults.startFaults(FAULT_DURATION);
         runFor(FAULT_DURATION);
 
@@ -93,6 +107,15 @@ public final class Simulation {
         invariants.onQuiescence();
         waitUntilRoutingIsChecked();
         probeCorrectedClocks();
+    }
+
+    private void runDegradationTrial() {
+        Degradation kind = scheduler.pickElement(List.of(Degradation.values()));
+        SimulatedNode node = scheduler.pickElement(cluster.getNodes());
+        logger.accept(formatTime() + "trial starts: " + kind + " at " + node.getId());
+        scheduler.addCoverage("trial." + kind.name().toLowerCase(Locale.ROOT), 1);
+        new DegradationTrial(cluster, this::runFor, node, kind.getExpectedReason())
+                .checkReaction(new DegradationFaults(cluster).injectFault(kind, node));
     }
 
     // The routing check has outlasted ClockCorrection's settling time, so these writes must have correct timestamps.

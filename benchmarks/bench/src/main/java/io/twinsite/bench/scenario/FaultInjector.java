@@ -8,6 +8,7 @@ import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.NodeFaults;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
@@ -75,6 +76,27 @@ final class FaultInjector implements AutoCloseable {
     void pauseNodeIntermittently(NodeName name) {
         Terminal.printDiagnostic("Pausing " + name + " intermittently.");
         undoActions.add(IntermittentPause.startPausing(clusterSupplier.get().getNodeProcess(name)));
+    }
+
+    void setNodeFaults(NodeName name, NodeFaults faults) {
+        sendNodeFaults(name, faults);
+        undoActions.add(() -> sendNodeFaults(name, NodeFaults.NONE));
+    }
+
+    void cutFromOtherSite(NodeName name) {
+        List<String> remoteNodes = clusterFile.getNodes().stream()
+                .map(node -> node.name())
+                .filter(node -> !node.site().equals(name.site()))
+                .map(NodeName::toString)
+                .toList();
+        setNodeFaults(name, new NodeFaults(0, 0, remoteNodes, false));
+    }
+
+    private void sendNodeFaults(NodeName name, NodeFaults faults) {
+        Terminal.printDiagnostic("Setting the faults of %s to %s.".formatted(name, faults));
+        try (var client = ApiClient.forNode(clusterFile, name)) {
+            client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS).setJsonBody(faults));
+        }
     }
 
     void stopNode(NodeName name) {

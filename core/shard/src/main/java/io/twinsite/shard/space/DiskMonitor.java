@@ -16,6 +16,7 @@ public final class DiskMonitor {
     private final Volume volume;
     private final DiskReserve reserve;
     private volatile SpaceLevel level = SpaceLevel.AVAILABLE;
+    private volatile boolean isFullInjected;
     private long pollCount;
     private long engineBytes;
 
@@ -30,6 +31,11 @@ public final class DiskMonitor {
 
     public DiskReserve getReserve() {
         return reserve;
+    }
+
+    /** Makes the level at least {@link SpaceLevel#FULL}, for fault injection. Thread-safe. */
+    public void injectFullDisk(boolean isFull) {
+        isFullInjected = isFull;
     }
 
     /** Thread-safe. */
@@ -55,7 +61,8 @@ public final class DiskMonitor {
         if (targetBytes != allocatedBytes) {
             volume.resizePreallocation(targetBytes);
         }
-        SpaceLevel newLevel = reserve.selectLevel(freeBytes, level);
+        SpaceLevel newLevel = reserve.selectLevel(
+                isFullInjected ? Math.min(freeBytes, reserve.reserveBytes() - 1) : freeBytes, level);
         level = newLevel;
         wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
         engine.setFreeSpace(new FreeSpace(freeBytes - targetBytes, newLevel != SpaceLevel.AVAILABLE));

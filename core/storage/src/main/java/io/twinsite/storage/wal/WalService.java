@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -23,8 +22,8 @@ public final class WalService implements AutoCloseable {
     private final LatencyHistogram syncLatency = new LatencyHistogram();
     private final WriteAheadLog log;
     private volatile boolean isClosed;
-    private volatile long commitStartNanos;
-    private volatile boolean isCommitting;
+    private Runnable commitStartListener = () -> {};
+    private Runnable commitEndListener = () -> {};
 
     /** Recovers the log in the existing {@code directory}; throws as {@link WriteAheadLog#open} does. */
     public WalService(Path directory, WalOptions options) {
@@ -35,9 +34,10 @@ public final class WalService implements AutoCloseable {
         }
     }
 
-    /** Returns the age of the commit in progress, or 0. */
-    public long getCommitAgeMillis() {
-        return isCommitting ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - commitStartNanos) : 0;
+    /** Sets what the writer runs before each attempt to commit and after its sync. Call it before {@link #startWriter}. */
+    public void setCommitListeners(Runnable startListener, Runnable endListener) {
+        commitStartListener = startListener;
+        commitEndListener = endListener;
     }
 
     /** Returns the durations of the commits: one write and one sync each. */
@@ -82,8 +82,8 @@ public final class WalService implements AutoCloseable {
     private void commitUntilClosed(long minIntervalNanos, IntConsumer durabilityListener) {
         while (!isClosed) {
             if (log.hasSubmittedBatches()) {
-                commitStartNanos = System.nanoTime();
-                isCommitting = true;
+                long commitStartNanos = System.nanoTime();
+                commitStartListener.run();
                 long nextCommitNanos = commitStartNanos + minIntervalNanos;
                 log.writeCommit();
                 if (log.isWaitingForSpace()) {
@@ -91,11 +91,11 @@ public final class WalService implements AutoCloseable {
                     continue;
                 }
                 log.syncCommit(durabilityListener);
+                commitEndListener.run();
                 long endNanos = System.nanoTime();
                 syncLatency.recordNanos(endNanos - commitStartNanos);
                 LockSupport.parkNanos(nextCommitNanos - endNanos);
             } else {
-                isCommitting = false;
                 submitSignal.acquireUninterruptibly();
             }
             submitSignal.drainPermits();

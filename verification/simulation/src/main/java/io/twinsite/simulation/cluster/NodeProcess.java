@@ -8,6 +8,8 @@ import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.ShardEnvironment;
 import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.health.HealthStatus;
+import io.twinsite.shard.health.SyncMeter;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.storage.StorageException;
@@ -39,11 +41,13 @@ public final class NodeProcess {
     private final LogStructuredEngine engine;
     private final DictionaryRegistry dictionaries;
     private final LeaderDirectory leaders;
+    private final SimulatedHealth healthDriver;
     private final List<Shard> shards = new ArrayList<>();
     private final List<Runnable> pausedSteps = new ArrayList<>();
     private final boolean[] isFlushScheduled;
     private final long startNanos;
     private final int shardCount;
+    private Duration syncDelay = Duration.ZERO;
     private boolean isSyncing;
     private boolean isSyncSlow;
     private boolean isPaused;
@@ -73,6 +77,7 @@ public final class NodeProcess {
                 node.bootIfStopped(
                         scheduler.getRandom().nextLong(Duration.ofDays(1).toNanos())),
                 startNanos);
+        healthDriver = new SimulatedHealth(cluster, node, this, clock);
         try {
             while (shards.size() < shardCount) {
                 shards.add(openShard(shards.size(), clock));
@@ -84,6 +89,7 @@ public final class NodeProcess {
         var holders = HolderReports.startCollecting(cluster, node, this, clock);
         shards.forEach(shard -> shard.setHolderFinder(holders::findNodes));
         shards.forEach(this::scheduleTick);
+        healthDriver.scheduleCheck();
         pollDisk();
     }
 
@@ -114,6 +120,24 @@ public final class NodeProcess {
     /** Returns the shard of {@code partition}; a shard's index is also its first partition. */
     Shard getShard(int partition) {
         return shards.get(partition % shards.size());
+    }
+
+    public HealthStatus getHealthStatus() {
+        return healthDriver.getHealth().getStatus();
+    }
+
+    SimulatedHealth getHealthDriver() {
+        return healthDriver;
+    }
+
+    long drawSyncNanos() {
+        return syncDelay.toNanos()
+                + scheduler.getRandom().nextLong((isSyncSlow ? MAX_SLOW_SYNC_DURATION : MAX_SYNC_DURATION).toNanos());
+    }
+
+    /** Adds {@code delay} to every sync. */
+    public void setSyncDelay(Duration delay) {
+        syncDelay = delay;
     }
 
     public void setSyncSlow(boolean isSyncSlow) {
@@ -174,6 +198,7 @@ public final class NodeProcess {
                 dictionaries,
                 transport,
                 leaders,
+                healthDriver.getHealth(),
                 ClusterVersion.createLatest());
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId(), shardCount), environment);
         shard.openReplicas(cluster.getInitialMemberships());
@@ -181,7 +206,7 @@ public final class NodeProcess {
         return shard;
     }
 
-    private void runStep(Runnable step) {
+    void runStep(Runnable step) {
         if (isClosed) {
             return;
         }
@@ -251,8 +276,7 @@ public final class NodeProcess {
             scheduler.scheduleAfter(DiskFull.RETRY_INTERVAL_NANOS, () -> runStep(this::writeCommit));
             return;
         }
-        scheduler.scheduleWithin(
-                isSyncSlow ? MAX_SLOW_SYNC_DURATION : MAX_SYNC_DURATION, () -> runStep(this::finishCommit));
+        healthDriver.runSync(SyncMeter.Source.LOG, this::finishCommit);
     }
 
     private void finishCommit() {

@@ -158,7 +158,7 @@ public final class SimulatedCluster {
         }
     }
 
-    private void sendToProcess(SimulatedNode sender, SimulatedNode receiver, Consumer<NodeProcess> onArrival) {
+    void sendToProcess(SimulatedNode sender, SimulatedNode receiver, Consumer<NodeProcess> onArrival) {
         network.sendFrame(sender, receiver, () -> {
             var process = receiver.getProcess();
             if (process != null) {

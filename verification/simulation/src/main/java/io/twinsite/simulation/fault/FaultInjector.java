@@ -42,6 +42,7 @@ public final class FaultInjector {
         var diskFaults = new DiskFaults(cluster, backups);
         faults.addAll(diskFaults.listFaults());
         faults.addAll(new NetworkFaults(cluster).listFaults());
+        faults.addAll(new DegradationFaults(cluster).listFaults());
         var placementFaults = new PlacementFaults(cluster);
         faults.addAll(placementFaults.listFaults());
         double enabledShare = scheduler.getRandom().nextDouble(0.15, 0.8);

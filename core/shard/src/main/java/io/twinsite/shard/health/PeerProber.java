@@ -1,0 +1,123 @@
+package io.twinsite.shard.health;
+
+import io.twinsite.model.NodeClock;
+import io.twinsite.model.Site;
+import io.twinsite.shard.NodeId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Probes the nodes of both sites in rotation, so that the traffic does not grow with the cluster, and answers their probes. */
+final class PeerProber {
+    private static final int REACHABLE_PROBES_PER_SITE = 2;
+    private static final long NO_REPLY = Long.MAX_VALUE;
+
+    private final NodeId self;
+    private final NodeClock clock;
+    private final BiConsumer<NodeId, byte[]> transport;
+    private final long startNanos;
+    private final Map<NodeId, PeerPath> paths = new TreeMap<>();
+    private long checkNumber;
+    private long minRoundTripNanos = NO_REPLY;
+
+    PeerProber(NodeId self, NodeClock clock, BiConsumer<NodeId, byte[]> transport) {
+        this.self = self;
+        this.clock = clock;
+        this.transport = transport;
+        this.startNanos = clock.getMonotonicNanos();
+    }
+
+    void setMembers(List<NodeId> members) {
+        paths.keySet().retainAll(members);
+        members.stream()
+                .filter(member -> !member.equals(self))
+                .forEach(member -> paths.computeIfAbsent(member, PeerPath::new));
+    }
+
+    /** Call it once per health check. */
+    void sendProbes(Latencies latencies) {
+        checkNumber++;
+        byte[] frame = new HealthProbe(false, clock.getMonotonicNanos(), latencies, listUnreachableNodes()).encode();
+        for (Site site : Site.values()) {
+            for (PeerPath path : selectTargets(site)) {
+                path.recordProbe(checkNumber);
+                transport.accept(path.node, frame);
+            }
+        }
+    }
+
+    void answerProbe(NodeId sender, HealthProbe request, Latencies latencies) {
+        var stableNodes = new ArrayList<NodeId>();
+        for (NodeId node : request.nodes()) {
+            PeerPath path = paths.get(node);
+            if (sender.site() == self.site() && path != null && path.isStable(checkNumber)) {
+                stableNodes.add(node);
+                // If the node has failed, this one must notice that before the sender counts itself as cut off.
+                path.recordPeerSuspicion();
+            }
+        }
+        transport.accept(sender, new HealthProbe(true, request.sentNanos(), latencies, stableNodes).encode());
+    }
+
+    void receiveReply(NodeId sender, HealthProbe reply) {
+        PeerPath path = paths.get(sender);
+        long nowNanos = clock.getMonotonicNanos();
+        // A time outside this process's lifetime belongs to a request of an earlier process.
+        if (path == null || reply.sentNanos() < startNanos || reply.sentNanos() > nowNanos) {
+            return;
+        }
+        path.recordReply(reply, checkNumber);
+        if (sender.site() == self.site()) {
+            minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - reply.sentNanos());
+        }
+    }
+
+    /** Returns the shortest round trip within the site since the previous call. */
+    OptionalLong takeRoundTripNanos() {
+        long roundTripNanos = minRoundTripNanos;
+        minRoundTripNanos = NO_REPLY;
+        return roundTripNanos == NO_REPLY ? OptionalLong.empty() : OptionalLong.of(roundTripNanos);
+    }
+
+    List<NodeId> listUnreachableNodes() {
+        return paths.values().stream()
+                .filter(path -> path.isUnreachable(checkNumber))
+                .map(path -> path.node)
+                .toList();
+    }
+
+    /** Returns the latest reply of each node of this site that answered recently. */
+    List<HealthProbe> listRecentReplies() {
+        return streamPaths(self.site())
+                .flatMap(path -> path.findRecentReply(checkNumber).stream())
+                .toList();
+    }
+
+    /** Selects the suspected nodes, and the least recently probed of the reachable and of the unreachable ones. */
+    private List<PeerPath> selectTargets(Site site) {
+        var targets = new ArrayList<PeerPath>();
+        int reachableCount = 0;
+        int unreachableCount = 0;
+        // Each node starts its rotation after its own number, so that not all probe the same node at once.
+        Comparator<PeerPath> order = Comparator.comparingLong(PeerPath::getLastProbeCheck)
+                .thenComparing(path -> path.node.number() <= self.number());
+        for (PeerPath path : streamPaths(site).sorted(order).toList()) {
+            boolean isSelected = path.isUnreachable(checkNumber)
+                    ? unreachableCount++ == 0
+                    : path.isSuspected(checkNumber) || reachableCount++ < REACHABLE_PROBES_PER_SITE;
+            if (isSelected) {
+                targets.add(path);
+            }
+        }
+        return targets;
+    }
+
+    private Stream<PeerPath> streamPaths(Site site) {
+        return paths.values().stream().filter(path -> path.node.site() == site);
+    }
+}
