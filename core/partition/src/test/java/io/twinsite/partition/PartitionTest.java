@@ -84,7 +84,7 @@ class PartitionTest {
 
         east.failOver(0);
 
-        assertThat(write.getErrorCode()).isEqualTo(ErrorCode.AMBIGUOUS);
+        assertThat(write.getErrorCode()).isEqualTo(ErrorCode.NOT_LEADER);
         assertThat(insert.getErrorCode()).isEqualTo(ErrorCode.NOT_LEADER);
         assertThat(east.getStatus().documentCount()).isZero();
     }

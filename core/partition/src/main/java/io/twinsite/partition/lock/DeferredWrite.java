@@ -3,6 +3,8 @@ package io.twinsite.partition.lock;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.ReplyAddress;
+import org.jspecify.annotations.Nullable;
 
 /** One entry of a document's durable queue. */
 sealed interface DeferredWrite {
@@ -14,8 +16,15 @@ sealed interface DeferredWrite {
         };
     }
 
-    /** A client's write, which keeps the hybrid timestamp of its arrival. */
-    record Local(Request.Write write, long arrivalTimestamp) implements DeferredWrite {}
+    /**
+     * A client's write, which keeps the hybrid timestamp of its arrival.
+     *
+     * @param replyAddress null if no client waits for the result, or if cluster version 2 was not active
+     */
+    record Local(
+            Request.Write write,
+            long arrivalTimestamp,
+            @Nullable ReplyAddress replyAddress) implements DeferredWrite {}
 
     /** A write or purge marker from the other site. */
     record Replicated(Mutation mutation) implements DeferredWrite {}

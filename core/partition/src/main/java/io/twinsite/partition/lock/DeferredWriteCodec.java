@@ -9,11 +9,12 @@ import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.ReplyAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the entries of the durable queues. */
+/** Encodes the entries of the durable queues. From cluster version 2, a local write may end with a reply address. */
 final class DeferredWriteCodec {
     private static final int REPLICATED = 1;
     private static final int LOCAL_PUT = 2;
@@ -52,6 +53,10 @@ final class DeferredWriteCodec {
                         CONDITION_KINDS.indexOf(local.write().condition().kind()));
                 writer.writeVarLong(local.write().condition().cas());
                 writer.writeLong(local.arrivalTimestamp());
+                if (local.replyAddress() != null) {
+                    writer.writeVarLong(local.replyAddress().nodeNumber());
+                    writer.writeLong(local.replyAddress().waiterId());
+                }
             }
         }
         return writer.toByteArray();
@@ -71,7 +76,9 @@ final class DeferredWriteCodec {
             default -> throw new MalformedDataException("unknown deferred write: code=" + code);
         };
         var condition = new Condition(readCode(reader, CONDITION_KINDS), reader.readVarLong());
-        return new DeferredWrite.Local(new Request.Write(key, update, condition), reader.readLong());
+        long arrivalTimestamp = reader.readLong();
+        var replyAddress = reader.hasRemaining() ? new ReplyAddress(reader.readVarInt(), reader.readLong()) : null;
+        return new DeferredWrite.Local(new Request.Write(key, update, condition), arrivalTimestamp, replyAddress);
     }
 
     private static void writeUpdate(Update update, ByteWriter writer) {

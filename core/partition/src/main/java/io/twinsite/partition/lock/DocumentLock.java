@@ -5,6 +5,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -148,13 +149,19 @@ final class DocumentLock {
     }
 
     /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
-    Response.@Nullable Failure deferWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
-        var refusal = queue.addWrite(write, callback);
+    Response.@Nullable Failure deferLocalWrite(Request.Write write, @Nullable Consumer<Response> callback) {
+        var refusal = queue.addLocalWrite(write, services.partitionClock().issueTimestamp(), callback);
         if (refusal == null) {
             saveRecord();
             startDrainIfUnlocked();
         }
         return refusal;
+    }
+
+    void deferMutation(Mutation mutation) {
+        queue.addMutation(mutation);
+        saveRecord();
+        startDrainIfUnlocked();
     }
 
     /** Limits the arrival times of the queued local writes to {@code timestamp}. */
@@ -181,6 +188,7 @@ final class DocumentLock {
     private void startExpiryTimer() {
         expiryTimer = state.startTimer(lockRecord.expiryNanos - clock.getNanos(), this::expireIfDue);
         clock.startPeriodicLogging();
+        queue.getWaiters().recordLockExpiry(lockRecord.expiryNanos);
     }
 
     private boolean canDrain() {
@@ -225,8 +233,8 @@ final class DocumentLock {
                 try {
                     response = applyDeferredLocalWrite(local, head.position());
                 } finally {
-                    if (head.callback() != null) {
-                        services.replies().sendAfterCommit(head.callback(), response);
+                    if (head.replyAddress() != null) {
+                        queue.getWaiters().sendAfterCommit(head.replyAddress(), response);
                     }
                 }
             }

@@ -126,7 +126,7 @@ public final class LockManager {
 
     /** Queues a replicated write or purge marker. No limit applies. */
     public void deferMutation(Mutation mutation) {
-        getOrCreateLock(mutation.key()).deferWrite(new DeferredWrite.Replicated(mutation), null);
+        getOrCreateLock(mutation.key()).deferMutation(mutation);
         state.getContext().countEvent(StoreCounter.DEFERRED_REPLICATED_WRITES);
     }
 
@@ -182,8 +182,7 @@ public final class LockManager {
     }
 
     private void deferLocalWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {
-        var deferred = new DeferredWrite.Local(write, services.partitionClock().issueTimestamp());
-        var refusal = lock.deferWrite(deferred, write.replyWhenQueued() ? null : callback);
+        var refusal = lock.deferLocalWrite(write, write.replyWhenQueued() ? null : callback);
         if (refusal != null) {
             callback.accept(refusal);
             return;

@@ -1,11 +1,13 @@
 package io.twinsite.partition.lock;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.partition.shard.DrainBudget;
+import io.twinsite.partition.shard.ReplyAddress;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.CorruptionException;
@@ -26,22 +28,21 @@ final class WriteQueue {
     private final AdmissionControl admission;
     private final Key key;
     private final LockRecord lockRecord;
-    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
+    private final QueueWaiters waiters;
 
     /** The encoded entries from the head on. An entry never changes while it is queued. */
     private final ArrayDeque<byte[]> readAheadValues = new ArrayDeque<>(0);
 
-    private record Waiter(long position, Consumer<Response> callback) {}
-
-    /** A removed entry; {@code callback} is null if no client waits for it at this leader. */
+    /** A removed entry; {@code replyAddress} is null if no client waits for it. */
     record Head(
-            long position, DeferredWrite write, @Nullable Consumer<Response> callback) {}
+            long position, DeferredWrite write, @Nullable ReplyAddress replyAddress) {}
 
     /** The queue updates the positions and counts in {@code lockRecord}, which the caller stores. */
     WriteQueue(LeaderState state, Key key, LockRecord lockRecord) {
         this.state = state;
         this.key = key;
         this.lockRecord = lockRecord;
+        this.waiters = new QueueWaiters(state);
         this.admission = state.getContext().getAdmission();
         admission.getDrainBudget().addDrainNanos(estimateDrainNanos());
     }
@@ -51,26 +52,30 @@ final class WriteQueue {
     }
 
     /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
-    Response.@Nullable Failure addWrite(DeferredWrite write, @Nullable Consumer<Response> callback) {
+    Response.@Nullable Failure addLocalWrite(
+            Request.Write request, long arrivalTimestamp, @Nullable Consumer<Response> callback) {
+        var address = state.getContext().getDeferredReplies().allocateAddress();
+        var write = new DeferredWrite.Local(
+                request, arrivalTimestamp, callback != null && waiters.areAddressesStored() ? address : null);
         byte[] value = DeferredWriteCodec.encodeValue(write);
-        if (write instanceof DeferredWrite.Local) {
-            var refusal = admission.checkDeferral(lockRecord.localWriteCount, estimateDrainNanos(), value.length);
-            if (refusal != null) {
-                return refusal;
-            }
+        var refusal = admission.checkDeferral(lockRecord.localWriteCount, estimateDrainNanos(), value.length);
+        if (refusal != null) {
+            return refusal;
         }
-        long position = lockRecord.tailPosition++;
-        if (write.isDelete()) {
-            lockRecord.deleteEndPosition = lockRecord.tailPosition;
-        }
-        state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
-        state.getContext().getBackgroundQueue().extendBudget(value.length);
-        updateCounts(write, 1, value.length);
+        appendWrite(write, value);
         if (callback != null) {
-            waiters.add(new Waiter(position, callback));
-            admission.addDeferredReplies(1);
+            waiters.addWaiter(lockRecord.tailPosition - 1, address, callback);
         }
         return null;
+    }
+
+    void addMutation(Mutation mutation) {
+        var write = new DeferredWrite.Replicated(mutation);
+        appendWrite(write, DeferredWriteCodec.encodeValue(write));
+    }
+
+    QueueWaiters getWaiters() {
+        return waiters;
     }
 
     Head removeHead() {
@@ -87,8 +92,7 @@ final class WriteQueue {
         state.getContext().getBackgroundQueue().consumeBudget(value.length);
         var write = DeferredWriteCodec.decodeValue(key, value);
         updateCounts(write, -1, -value.length);
-        boolean hasWaiter = !waiters.isEmpty() && waiters.getFirst().position() == position;
-        return new Head(position, write, hasWaiter ? removeWaiter() : null);
+        return new Head(position, write, waiters.removeWaiter(position, write));
     }
 
     /** Frees the entries that {@link #removeHead} has read ahead. Call it at the end of each batch. */
@@ -96,12 +100,20 @@ final class WriteQueue {
         readAheadValues.clear();
     }
 
-    /** Answers the waiting clients at the end of the leadership. Their writes land under the next leader. */
+    /** Ends the leadership. The queued writes land under the next leader. */
     void close() {
         admission.getDrainBudget().addDrainNanos(-estimateDrainNanos());
-        while (!waiters.isEmpty()) {
-            removeWaiter().accept(Replies.AMBIGUOUS);
+        waiters.close();
+    }
+
+    private void appendWrite(DeferredWrite write, byte[] value) {
+        long position = lockRecord.tailPosition++;
+        if (write.isDelete()) {
+            lockRecord.deleteEndPosition = lockRecord.tailPosition;
         }
+        state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
+        state.getContext().getBackgroundQueue().extendBudget(value.length);
+        updateCounts(write, 1, value.length);
     }
 
     /** Reads the next committed entries with one scan, if there are enough of them. */
@@ -121,11 +133,6 @@ final class WriteQueue {
             readAheadValues.add(row.value());
             expectedKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition + readAheadValues.size());
         }
-    }
-
-    private Consumer<Response> removeWaiter() {
-        admission.addDeferredReplies(-1);
-        return waiters.remove().callback();
     }
 
     private long estimateDrainNanos() {

@@ -1,6 +1,8 @@
 package io.twinsite.partition.proposal;
 
-/** Learns the outcome of a proposed entry, through exactly one of its methods. */
+import io.twinsite.raft.ProposalOutcome;
+
+/** Learns the outcome of a proposed entry, through either {@link #onCommitted} or {@link #onLeadershipLost}. */
 @FunctionalInterface
 public interface CommitListener {
     static CommitListener ofEitherOutcome(Runnable action) {
@@ -21,4 +23,7 @@ public interface CommitListener {
 
     /** Leadership ended first; the entry may still commit under another leader. */
     default void onLeadershipLost() {}
+
+    /** Follows {@link #onLeadershipLost} exactly once. {@code outcome} is still pending after a timeout. */
+    default void onResolved(ProposalOutcome outcome) {}
 }

@@ -211,6 +211,7 @@ public final class LeaderState {
         committed.applyEntry(index, payload, entry.effects);
         // An entry whose application meets damage stays, so that close answers its listeners.
         proposedEntries.remove();
+        proposals.removeAppliedEntry();
         for (var effect : entry.effects) {
             overlay.removeEffect(effect);
         }
@@ -232,8 +233,9 @@ public final class LeaderState {
         log.reportDamage(String.valueOf(damage.getMessage()));
     }
 
-    /** Ends the leadership and abandons the uncommitted entries. */
+    /** Ends the leadership. The listeners of unapplied entries learn their outcome later. */
     public void close() {
+        var unresolvedEntries = new UnresolvedEntries(context.getTimers());
         isClosed = true;
         if (openEntry != null) {
             proposedEntries.add(openEntry);
@@ -244,6 +246,7 @@ public final class LeaderState {
             context.getAdmission().addPendingBytes(-entry.sizeBytes);
             entry.effects.forEach(overlay::removeEffect);
             entry.listeners.forEach(CommitListener::onLeadershipLost);
+            unresolvedEntries.addEntry(proposals.abandonEntry(), entry.listeners);
         }
     }
 

@@ -1,8 +1,10 @@
 package io.twinsite.partition.proposal;
 
 import io.twinsite.partition.state.EntryFragments;
+import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReplicatedLog;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 
 /**
  * Proposes a partition's entries in order. A large entry is proposed in fragments, each after the commit of the one
@@ -16,6 +18,9 @@ final class ProposalQueue {
     // Invariant: unless this is empty, the fragment of its first entry that ends at proposedBytes is not yet applied.
     private final ArrayDeque<byte[]> waitingEntries = new ArrayDeque<>();
     private int proposedBytes;
+
+    /** The log index of the last fragment of each entry that is proposed in full and not yet applied. */
+    private final ArrayDeque<Long> entryIndexes = new ArrayDeque<>();
 
     ProposalQueue(ReplicatedLog log, int fragmentBytes) {
         this.log = log;
@@ -35,12 +40,24 @@ final class ProposalQueue {
         }
     }
 
+    void removeAppliedEntry() {
+        entryIndexes.remove();
+    }
+
+    /** Removes the oldest entry at the end of the leadership. It cannot commit unless all of it has reached the log. */
+    Supplier<ProposalOutcome> abandonEntry() {
+        return entryIndexes.isEmpty() ? () -> ProposalOutcome.DISCARDED : log.watchProposal(entryIndexes.remove());
+    }
+
     /** Returns whether all of {@code entry} is now proposed. */
     private boolean proposeNextPayload(byte[] entry) {
         int offset = proposedBytes;
         int length = Math.min(fragmentBytes, entry.length - offset);
-        log.propose(length == entry.length ? entry : EntryFragments.encodeFragment(entry, offset, length));
+        long index = log.propose(length == entry.length ? entry : EntryFragments.encodeFragment(entry, offset, length));
         proposedBytes = offset + length == entry.length ? 0 : offset + length;
+        if (proposedBytes == 0 && !log.isDamaged()) {
+            entryIndexes.add(index);
+        }
         return proposedBytes == 0;
     }
 }

@@ -3,6 +3,7 @@ package io.twinsite.partition.proposal;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReadIndexCallback;
 import java.util.function.Consumer;
 
@@ -21,8 +22,13 @@ public final class Replies {
         }
 
         @Override
-        public void onLeadershipLost() {
-            callback.accept(AMBIGUOUS);
+        public void onResolved(ProposalOutcome outcome) {
+            callback.accept(
+                    switch (outcome) {
+                        case COMMITTED -> response;
+                        case DISCARDED -> NOT_LEADER;
+                        case PENDING, UNKNOWN -> AMBIGUOUS;
+                    });
         }
     }
 

@@ -32,6 +32,7 @@ public final class ShardContext {
     private final IntConsumer mutationListener;
     private final TimerQueue timers;
     private final AdmissionControl admission;
+    private final DeferredReplies deferredReplies;
     private final ChangeRing changeRing;
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
@@ -63,6 +64,7 @@ public final class ShardContext {
         this.backgroundQueue = new BackgroundQueue(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
         this.admission = new AdmissionControl(settings, storage, counters);
+        this.deferredReplies = new DeferredReplies(admission, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.changeRing = new ChangeRing(settings.changeFeedBytes());
     }
@@ -170,6 +172,10 @@ public final class ShardContext {
 
     public BackgroundQueue getBackgroundQueue() {
         return backgroundQueue;
+    }
+
+    public DeferredReplies getDeferredReplies() {
+        return deferredReplies;
     }
 
     public BacklogBudget getBacklogBudget() {

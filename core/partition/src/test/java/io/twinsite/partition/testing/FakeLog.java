@@ -1,10 +1,12 @@
 package io.twinsite.partition.testing;
 
+import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A replicated log that commits entries and confirms reads only when the test says so. */
 public final class FakeLog implements ReplicatedLog {
@@ -18,6 +20,21 @@ public final class FakeLog implements ReplicatedLog {
     public long propose(byte[] payload) {
         entries.add(payload);
         return entries.size();
+    }
+
+    // The lists compare their arrays by identity, which replaces the term.
+    @Override
+    public Supplier<ProposalOutcome> watchProposal(long index) {
+        int offset = (int) index - 1;
+        List<byte[]> unappliedEntries = List.copyOf(entries.subList(commitIndex, offset + 1));
+        int startOffset = commitIndex;
+        return () -> {
+            int endOffset = Math.min(commitIndex, offset + 1);
+            if (!entries.subList(startOffset, endOffset).equals(unappliedEntries.subList(0, endOffset - startOffset))) {
+                return ProposalOutcome.DISCARDED;
+            }
+            return commitIndex >= index ? ProposalOutcome.COMMITTED : ProposalOutcome.PENDING;
+        };
     }
 
     @Override

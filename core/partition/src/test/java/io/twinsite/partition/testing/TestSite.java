@@ -16,6 +16,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.SiteTime;
 import io.twinsite.partition.shard.StoreSettings;
@@ -44,12 +45,14 @@ public final class TestSite {
     private Replica follower;
     private final ClusterVersion clusterVersion;
     private boolean isTimeConfirmed;
+    private int processCount;
 
     private final class Replica implements SiteTime {
         final FakeClock clock;
         final MemoryEngine engine;
         final ShardContext context;
         final Partition partition;
+        final List<Reply> replies = new ArrayList<>();
         long appliedIndex;
 
         Replica(FakeClock clock, MemoryEngine engine) {
@@ -66,6 +69,14 @@ public final class TestSite {
                     clusterVersion,
                     unused -> {});
             context.setSiteTime(this);
+            context.getDeferredReplies()
+                    .connectToSite(
+                            ++processCount,
+                            (long) processCount << Integer.SIZE,
+                            (_, address, response) -> (this == leader ? follower : leader)
+                                    .context
+                                    .getDeferredReplies()
+                                    .completeWaiter(address.waiterId(), response));
             partition = new Partition(0, context, log);
             appliedIndex = partition.getAppliedIndex();
         }
@@ -87,7 +98,14 @@ public final class TestSite {
             }
         }
 
+        void disconnectClients() {
+            replies.stream()
+                    .filter(reply -> reply.getResponse() == null)
+                    .forEach(reply -> reply.accept(Replies.AMBIGUOUS));
+        }
+
         Replica restart() {
+            disconnectClients();
             return new Replica(clock, engine.copyDurableState());
         }
     }
@@ -144,6 +162,7 @@ public final class TestSite {
     /** Submits a request without ending the turn. */
     public Reply submitRequest(Request request) {
         var reply = new Reply();
+        leader.replies.add(reply);
         leader.partition.submit(request, reply);
         return reply;
     }
@@ -226,6 +245,7 @@ public final class TestSite {
         for (long tickCount = duration.dividedBy(TICK_INTERVAL); tickCount > 0; tickCount--) {
             advanceClocks(TICK_INTERVAL);
             leader.context.tick();
+            follower.context.tick();
             runUntilIdle();
         }
     }
@@ -247,6 +267,7 @@ public final class TestSite {
         leader = follower;
         follower = oldLeader;
         electLeader();
+        follower.context.tick();
     }
 
     public void flushEngines() {
@@ -282,6 +303,7 @@ public final class TestSite {
 
     /** Replaces the follower with an empty replica that is filled from the leader's snapshot. */
     public void rebuildFollower() {
+        follower.disconnectClients();
         follower = new Replica(follower.clock, createEngine());
         follower.appliedIndex = leader.partition.getAppliedIndex();
         var snapshotImport = follower.partition.importSnapshot(follower.appliedIndex);
