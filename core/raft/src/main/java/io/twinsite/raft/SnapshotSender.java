@@ -61,7 +61,7 @@ final class SnapshotSender {
             if (shard.getNowMillis() >= retryMillis) {
                 transmitMessage(unacknowledgedMessage);
             }
-        } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable()) {
+        } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable() && !isAwaitingLoad()) {
             byte[] chunk = replica.readChunk(source, shard.settings.snapshotChunkBytes());
             if (chunk != null && chunk.length == 0) {
                 hasExportFailed = true;
@@ -78,6 +78,11 @@ final class SnapshotSender {
     void close() {
         source.close();
         shard.snapshotExports.release(1);
+    }
+
+    // A chunk without content per retry interval keeps the receiver from aborting the import.
+    private boolean isAwaitingLoad() {
+        return source.isLoading() && shard.getNowMillis() < retryMillis;
     }
 
     private void sendMessage(Message message) {

@@ -115,7 +115,7 @@ final class FrameDispatcher {
             return true;
         }
         try {
-            dispatchMessage(frame.link(), frame.messages().get(deliveredCount++), nowNanos);
+            dispatchMessage(frame, frame.messages().get(deliveredCount++), nowNanos);
         } catch (MalformedDataException violation) {
             // The rest of the frame is lost, so its streams resume from their checkpoints.
             frame.link().announceReset();
@@ -133,12 +133,21 @@ final class FrameDispatcher {
         return arrival != Link.Arrival.STALE;
     }
 
-    private void dispatchMessage(Link link, Message message, long nowNanos) {
+    private void dispatchMessage(Frame frame, Message message, long nowNanos) {
+        Link link = frame.link();
         switch (message) {
-            case Message.ToTarget toTarget -> receiver.handleMessage(link, toTarget, nowNanos);
+            case Message.ToTarget toTarget -> insertMessages(frame, receiver.handleMessage(link, toTarget, nowNanos));
             case Message.ToSource toSource -> sender.handleMessage(link, toSource, nowNanos);
             case Message.Ping ping -> link.handlePing(ping);
             case Message.Pong pong -> link.handlePong(pong);
+        }
+    }
+
+    /** Makes the messages of a reassembled payload the next ones of {@code frame}, which waits for their documents. */
+    private void insertMessages(Frame frame, List<Message> messages) {
+        if (!messages.isEmpty()) {
+            frame.messages().addAll(deliveredCount, messages);
+            addLoads(frame, receiver.prefetchMetadata(messages, () -> addLoads(frame, -1)));
         }
     }
 

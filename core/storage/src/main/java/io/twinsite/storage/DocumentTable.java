@@ -43,7 +43,7 @@ public interface DocumentTable {
 
     /**
      * Returns the next documents in {@link ScanOrder}. The page ends at the first position boundary after either limit
-     * is reached, or earlier, but never empty, if its documents are not in memory. A scan returns each key that exists
+     * is reached, or in {@link ShardStorage#readResident} before a document that is not in memory. A scan returns each key that exists
      * throughout it exactly once, whatever is written meanwhile.
      *
      * @param position {@link ScanOrder#START}, a page's {@code nextPosition}, or any other scan position

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface RecordTable {
     byte @Nullable [] getRecord(byte[] key);
 
+    /** Returns those of {@code keys} that exist, in the same order, ending with the one that reaches {@code maxBytes}. */
+    List<TableRecord> getRecords(List<byte[]> keys, int maxBytes);
+
     void putRecord(byte[] key, byte[] value);
 
     void deleteRecord(byte[] key);

@@ -2,6 +2,7 @@ package io.twinsite.storage;
 
 import java.util.SortedMap;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** One shard's view of the engine. Only that shard's thread may use it. */
 public interface ShardStorage {
@@ -18,6 +19,13 @@ public interface ShardStorage {
 
     /** Returns the cause of each damaged partition's damage, by partition. Such a partition reopens with applied index 0. */
     SortedMap<Integer, String> getDamagedPartitions();
+
+    /**
+     * Runs {@code read} without waiting for the disk. It must change nothing before its last read of this storage.
+     *
+     * @throws NotResidentException if {@code read} needs data that is not in memory, which is then being loaded
+     */
+    <T> T readResident(Supplier<T> read);
 
     /** Makes everything written so far durable soon, without waiting for the flush interval. */
     void requestFlush();

@@ -49,7 +49,7 @@ final class VerdictRoutes {
                 "document.find_write_evidence",
                 Write.class,
                 WriteEvidence.class,
-                write -> replicas.visitLeader(
+                write -> replicas.readLeader(
                         router.getPartition(write.key()),
                         replica -> replica.findWriteEvidence(write.key(), write.version())));
         this.verdictProcedure = new Procedure<>(

@@ -11,6 +11,7 @@ import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.Shard;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.NotResidentException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -18,11 +19,13 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +40,11 @@ public final class LocalReplicas {
 
     private final NodeServices services;
     private final List<Semaphore> shardPermits;
+
+    @FunctionalInterface
+    private interface Visitor<T> {
+        T visitReplica(Shard shard, int partition, Partition replica);
+    }
 
     public LocalReplicas(NodeServices services) {
         this.services = services;
@@ -53,7 +61,7 @@ public final class LocalReplicas {
                 throw new RpcException(
                         "%s holds no replica: partition=%d".formatted(services.self(), partition), false);
             }
-            return query.apply(replica.getQueries());
+            return readResident(shard, () -> query.apply(replica.getQueries()));
         });
     }
 
@@ -62,28 +70,43 @@ public final class LocalReplicas {
      * {@link LeaderRouter} retries the procedure.
      */
     public <T> T queryLeader(int partition, Function<PartitionQueries, T> query) {
-        return visitLeader(partition, replica -> query.apply(replica.getQueries()));
+        return readLeader(partition, replica -> query.apply(replica.getQueries()));
     }
 
-    /** Like {@link #queryLeader}, but {@code visitor} may also use the leader's state. */
+    /** Like {@link #queryLeader}, but {@code visitor} may also read the leader's state. */
+    public <T> T readLeader(int partition, Function<Partition, T> visitor) {
+        return requireNonNull(readLeaders(List.of(partition), (_, replica) -> visitor.apply(replica))
+                .get(partition));
+    }
+
+    /** Like {@link #readLeader}, but {@code visitor} may submit requests, so its reads can block. */
     public <T> T visitLeader(int partition, Function<Partition, T> visitor) {
         return requireNonNull(visitReplicas(
-                        List.of(partition), LocalReplicas::canAnswerQueries, (_, replica) -> visitor.apply(replica))
+                        List.of(partition), LocalReplicas::canAnswerQueries, (_, _, replica) -> visitor.apply(replica))
                 .get(partition));
     }
 
     /** Queries those of {@code partitions} for which {@link #queryLeader} succeeds, which must be at least one. */
     public <T> SortedMap<Integer, T> queryLeaders(
             List<Integer> partitions, BiFunction<Integer, PartitionQueries, T> query) {
-        return visitReplicas(
-                partitions,
-                LocalReplicas::canAnswerQueries,
-                (partition, replica) -> query.apply(partition, replica.getQueries()));
+        return readLeaders(partitions, (partition, replica) -> query.apply(partition, replica.getQueries()));
     }
 
     /** Like {@link #queryLeaders}, but also visits waiting partitions, and {@code visitor} may submit requests. */
     public <T> SortedMap<Integer, T> visitLeaders(List<Integer> partitions, BiFunction<Integer, Partition, T> visitor) {
-        return visitReplicas(partitions, Partition::isLeader, visitor);
+        return visitReplicas(
+                partitions, Partition::isLeader, (_, partition, replica) -> visitor.apply(partition, replica));
+    }
+
+    private <T> SortedMap<Integer, T> readLeaders(List<Integer> partitions, BiFunction<Integer, Partition, T> reader) {
+        return visitReplicas(
+                partitions,
+                LocalReplicas::canAnswerQueries,
+                (shard, partition, replica) -> readResident(shard, () -> reader.apply(partition, replica)));
+    }
+
+    private static <T> T readResident(Shard shard, Supplier<T> read) {
+        return shard.getStoreContext().getStorage().readResident(read);
     }
 
     // The answers of a waiting partition would report everything as absent.
@@ -92,14 +115,22 @@ public final class LocalReplicas {
     }
 
     private <T> SortedMap<Integer, T> visitReplicas(
-            List<Integer> partitions, Predicate<Partition> filter, BiFunction<Integer, Partition, T> visitor) {
+            List<Integer> partitions, Predicate<Partition> filter, Visitor<T> visitor) {
         var results = new TreeMap<Integer, T>();
         partitions.stream()
                 .collect(Collectors.groupingBy(this::getShardIndex))
                 .forEach((shardIndex, shardPartitions) -> {
                     var remaining = new ArrayDeque<>(shardPartitions);
                     while (!remaining.isEmpty()) {
-                        runTask(shardIndex, shard -> visitForTimeSlice(shard, remaining, filter, visitor, results));
+                        // The loads of all partitions run together.
+                        var loads = new TreeMap<Integer, CompletableFuture<?>>();
+                        while (!remaining.isEmpty()) {
+                            runTask(
+                                    shardIndex,
+                                    shard -> visitForTimeSlice(shard, remaining, filter, visitor, results, loads));
+                        }
+                        loads.values().forEach(Blocking::awaitResult);
+                        remaining.addAll(loads.keySet());
                     }
                 });
         if (results.isEmpty()) {
@@ -108,19 +139,24 @@ public final class LocalReplicas {
         return results;
     }
 
-    // A partition leaves the queue only with its result, so a task that met damage continues there.
+    // A partition leaves the queue only with its result or its load, so a task that met damage continues there.
     private static <T> Map<Integer, T> visitForTimeSlice(
             Shard shard,
             Queue<Integer> partitions,
             Predicate<Partition> filter,
-            BiFunction<Integer, Partition, T> visitor,
-            Map<Integer, T> results) {
+            Visitor<T> visitor,
+            Map<Integer, T> results,
+            Map<Integer, CompletableFuture<?>> loads) {
         long startNanos = System.nanoTime();
         do {
             int partition = partitions.element();
             Partition replica = shard.findPartition(partition);
             if (replica != null && filter.test(replica)) {
-                results.put(partition, visitor.apply(partition, replica));
+                try {
+                    results.put(partition, visitor.visitReplica(shard, partition, replica));
+                } catch (NotResidentException miss) {
+                    loads.put(partition, miss.getLoad());
+                }
             }
             partitions.remove();
         } while (!partitions.isEmpty() && System.nanoTime() - startNanos < TIME_SLICE_NANOS);
@@ -130,7 +166,7 @@ public final class LocalReplicas {
     private <T> T runTask(int shardIndex, Function<Shard, T> task) {
         for (int attempt = 1; ; attempt++) {
             try {
-                return runTaskOnce(shardIndex, task);
+                return runTaskWhenLoaded(shardIndex, task);
             } catch (DamagedPartitionException _) {
                 // The replica has given up its leadership.
                 throw new NotLeaderException();
@@ -141,6 +177,16 @@ public final class LocalReplicas {
                             "%s has a damaged document: %s".formatted(services.self(), exception.getMessage()));
                 }
                 Blocking.sleepFor(REPAIR_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private <T> T runTaskWhenLoaded(int shardIndex, Function<Shard, T> task) {
+        while (true) {
+            try {
+                return runTaskOnce(shardIndex, task);
+            } catch (NotResidentException miss) {
+                Blocking.awaitResult(miss.getLoad());
             }
         }
     }

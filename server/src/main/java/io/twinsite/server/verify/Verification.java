@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -32,12 +33,16 @@ final class Verification {
     private static final int MAX_CONCURRENT_PARTITIONS = 128;
     private static final int KEYS_PER_SECOND_PER_PARTITION = 1000;
 
+    // A scan reads ahead by up to 64 MiB, and the windows of all scans on a node must fit its page cache.
+    private static final int MIN_SCANS_PER_NODE = 8;
+    private static final long MAX_SCANNED_KEYS_PER_NODE = 2_000_000;
+
     private final StatusCollector statusCollector;
     private final ReplicaAccess access;
     private final int partitionCount;
     private final VerifyOptions options;
     private final VerifyProgress progress;
-    private final Semaphore scanPermits;
+
     private final Consumer<VerifyReport> listener;
 
     Verification(
@@ -51,8 +56,7 @@ final class Verification {
         this.partitionCount = partitionCount;
         this.options = options;
         this.progress = new VerifyProgress(partitionCount, options.keysPerSecond());
-        this.scanPermits = new Semaphore(
-                Math.clamp(options.keysPerSecond() / KEYS_PER_SECOND_PER_PARTITION, 1, MAX_CONCURRENT_PARTITIONS));
+
         this.listener = listener;
     }
 
@@ -64,7 +68,7 @@ final class Verification {
             List<String> obstacles =
                     sites.stream().flatMap(site -> findObstacles(site).stream()).toList();
             if (obstacles.isEmpty()) {
-                comparePartitions(listReplicas(sites));
+                comparePartitions(listReplicas(sites), new Semaphore(computeConcurrency(sites.getFirst())));
                 listener.accept(progress.createFinalReport());
                 return;
             }
@@ -126,7 +130,25 @@ final class Verification {
         return nodesByPartition;
     }
 
-    private void comparePartitions(Map<Integer, List<NodeId>> nodesByPartition) {
+    private int computeConcurrency(SiteReport site) {
+        var partitions = site.getLedPartitions();
+        long keyCount = partitions.stream()
+                .mapToLong(partition ->
+                        partition.status().documentCount() + partition.status().tombstoneCount())
+                .sum();
+        List<Integer> voters = partitions.stream()
+                .flatMap(partition -> partition.voters().stream())
+                .toList();
+        long scansPerNode =
+                Math.max(MIN_SCANS_PER_NODE, MAX_SCANNED_KEYS_PER_NODE * partitions.size() / (keyCount + 1));
+        long scanCount = scansPerNode * Set.copyOf(voters).size() * partitions.size() / Math.max(1, voters.size());
+        return Math.clamp(
+                Math.min(scanCount, options.keysPerSecond() / KEYS_PER_SECOND_PER_PARTITION),
+                1,
+                MAX_CONCURRENT_PARTITIONS);
+    }
+
+    private void comparePartitions(Map<Integer, List<NodeId>> nodesByPartition, Semaphore scanPermits) {
         // Consecutive partitions share their nodes, so a random order spreads the concurrent scans over all nodes.
         var partitions = new ArrayList<>(nodesByPartition.entrySet());
         Collections.shuffle(partitions);
@@ -134,7 +156,8 @@ final class Verification {
         try {
             var completion = CompletableFuture.allOf(partitions.stream()
                     .map(entry -> new PartitionVerifier(access, entry.getKey(), entry.getValue(), options, progress))
-                    .map(verifier -> CompletableFuture.runAsync(() -> comparePartition(verifier), executor))
+                    .map(verifier ->
+                            CompletableFuture.runAsync(() -> comparePartition(verifier, scanPermits), executor))
                     .toArray(CompletableFuture<?>[]::new));
             while (!Blocking.awaitCompletion(completion, REPORT_INTERVAL)) {
                 listener.accept(progress.createReport(VerifyReport.State.COMPARING, 0L));
@@ -146,7 +169,7 @@ final class Verification {
     }
 
     // The permit is released before the wait for locked keys, so those waits overlap.
-    private void comparePartition(PartitionVerifier verifier) {
+    private void comparePartition(PartitionVerifier verifier, Semaphore scanPermits) {
         try {
             List<KeyObservation> suspects;
             scanPermits.acquireUninterruptibly();

@@ -9,6 +9,7 @@ import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.PendingLoads;
 import java.util.List;
 
 /**
@@ -23,6 +24,7 @@ public final class BodyDiscarder {
     private final LeaderState state;
     private final MutationLog log;
     private final BatchTask task;
+    private final PendingLoads loads = new PendingLoads();
     private long rescanSequence;
 
     public BodyDiscarder(LeaderState state) {
@@ -42,7 +44,12 @@ public final class BodyDiscarder {
         if (log.getLastSequence() < Math.max(firstSequence, rescanSequence)) {
             return false;
         }
-        List<Mutation> range = MutationRanges.readRange(log::readMutations, firstSequence, log.getLastSequence());
+        List<Mutation> range = loads.tryRead(
+                state.getContext().getStorage(),
+                () -> MutationRanges.readRange(log::readMutations, firstSequence, log.getLastSequence()));
+        if (range == null) {
+            return true;
+        }
         List<Mutation> reduced = MutationRanges.omitReplacedBodies(range, Mutation.Kind.DISCARDED);
         for (int index = 0; index < range.size(); index++) {
             queue.consumeBudget(range.get(index).getSizeBytes());

@@ -6,14 +6,18 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
+import io.twinsite.partition.conflict.ConflictKeys;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.TableRecord;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the elided writes whose bodies the source must keep: those that lost, and those that await their verdict. */
@@ -23,6 +27,7 @@ public final class MissingBodies {
     private final LeaderState state;
     private final AppliedState committed;
     private final ConflictWriter conflicts;
+    private final PendingLoads loads = new PendingLoads();
     /** No committed row is at or below this sequence. Scans start here, past the engine's deleted rows. */
     private long releasedSequence;
 
@@ -97,9 +102,13 @@ public final class MissingBodies {
         if (appliedIndex == scannedIndex) {
             return releasedSequence;
         }
+        List<TableRecord> rows = hasCommittedRows() ? tryRead(() -> scanRows(releasedSequence, 1)) : List.of();
+        if (rows == null) {
+            return releasedSequence;
+        }
         scannedIndex = appliedIndex;
         long checkpoint = committed.getHeader().getValue(HeaderField.CHECKPOINT);
-        List<TableRecord> rows = scanRows(releasedSequence, 1);
+
         releasedSequence = rows.isEmpty() ? checkpoint : Math.min(checkpoint, decodeSequence(rows.getFirst()) - 1);
         return releasedSequence;
     }
@@ -108,18 +117,34 @@ public final class MissingBodies {
         return committed.getHeader().getValue(HeaderField.MISSING_BODY_COUNT) > 0;
     }
 
-    /** Returns the losers among the next {@code maxCount} committed rows after {@code afterSequence}. */
-    public List<Long> listSequences(long afterSequence, int maxCount) {
-        return scanRows(Math.max(afterSequence, releasedSequence), maxCount).stream()
-                .filter(row -> Row.decode(row.value()).lost())
-                .map(MissingBodies::decodeSequence)
-                .toList();
+    /**
+     * Returns the losers among the next {@code maxCount} committed rows after {@code afterSequence}, or null while those
+     * rows or the records that {@link #storeBody} will complete are being loaded.
+     */
+    public @Nullable List<Long> listSequences(long afterSequence, int maxCount) {
+        return tryRead(() -> {
+            var sequences = new ArrayList<Long>();
+            var conflictIds = new ArrayList<byte[]>();
+            for (TableRecord record : scanRows(Math.max(afterSequence, releasedSequence), maxCount)) {
+                Row row = Row.decode(record.value());
+                if (row.lost()) {
+                    sequences.add(decodeSequence(record));
+                    conflictIds.add(ConflictKeys.encodeId(row.key(), row.version()));
+                }
+            }
+            var _ = committed.getTable(Table.CONFLICTS).getRecords(conflictIds, Integer.MAX_VALUE);
+            return sequences;
+        });
     }
 
     /** Restarts scans from the first row. A handshake may have lowered the checkpoint. */
     public void resetScanPosition() {
         releasedSequence = 0;
         scannedIndex = NOT_SCANNED;
+    }
+
+    private <T> @Nullable T tryRead(Supplier<T> read) {
+        return loads.tryRead(state.getContext().getStorage(), read);
     }
 
     private List<TableRecord> scanRows(long afterSequence, int maxCount) {

@@ -9,13 +9,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the order-preserving keys of the conflict tables, which are also the positions and cursors of queries. */
-final class ConflictKeys {
+public final class ConflictKeys {
     private static final int ZERO_ESCAPE = 0xFF;
 
     private ConflictKeys() {}
 
     /** Returns a conflict's ID, which sorts by document key and then by the loser's version. */
-    static byte[] encodeId(Key key, Version loserVersion) {
+    public static byte[] encodeId(Key key, Version loserVersion) {
         var writer = writeKey(key, true);
         loserVersion.writeTo(writer);
         return writer.toByteArray();

@@ -7,7 +7,10 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.BackgroundQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.storage.PendingLoads;
+import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +24,7 @@ final class ConflictPurge implements BatchTask.Job {
 
     private final ConflictFilter filter;
     private final Consumer<ConflictPurge> onFinished;
+    private final PendingLoads loads = new PendingLoads();
     private byte[] nextTimeKey;
     private long purgedCount;
 
@@ -37,13 +41,10 @@ final class ConflictPurge implements BatchTask.Job {
 
     @Override
     public boolean runBatch(BackgroundQueue queue) {
-        var rows = state.getCommitted()
-                .getTable(Table.CONFLICTS_BY_TIME)
-                .scanRecords(
-                        nextTimeKey,
-                        ConflictKeys.encodeTimePrefix(filter.untilMillis()),
-                        RECORDS_PER_BATCH,
-                        Integer.MAX_VALUE);
+        var rows = loads.tryRead(state.getContext().getStorage(), this::readRows);
+        if (rows == null) {
+            return true;
+        }
         queue.consumeScanBudget();
         var ranges = new ArrayList<PurgedRange>();
         for (var row : rows) {
@@ -60,6 +61,18 @@ final class ConflictPurge implements BatchTask.Job {
         }
         nextTimeKey = rows.getLast().getSuccessorKey();
         return true;
+    }
+
+    private List<TableRecord> readRows() {
+        // declareRange reads this record after the batch has had effects.
+        var _ = state.getRecord(Table.PURGED_RANGES, PurgedRanges.RECORD_KEY);
+        return state.getCommitted()
+                .getTable(Table.CONFLICTS_BY_TIME)
+                .scanRecords(
+                        nextTimeKey,
+                        ConflictKeys.encodeTimePrefix(filter.untilMillis()),
+                        RECORDS_PER_BATCH,
+                        Integer.MAX_VALUE);
     }
 
     /** Returns false if an uncommitted batch of another purge has already deleted the record. */

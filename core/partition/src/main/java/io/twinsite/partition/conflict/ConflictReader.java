@@ -15,9 +15,11 @@ import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.TableRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Queries one replica's committed conflict log. */
@@ -72,8 +74,9 @@ public final class ConflictReader {
             if (rows.isEmpty()) {
                 return new ConflictPage(items, null);
             }
+            var records = new ArrayDeque<>(range.table() == Table.CONFLICTS ? rows : readIndexedRecords(rows, filter));
             for (var row : rows) {
-                var conflict = readConflict(range.table(), row, filter);
+                var conflict = readConflict(range.table(), row, filter, records);
                 if (conflict != null
                         && filter.matchesConflict(conflict.key(), conflict.loserVersion(), conflict.detectedMillis())) {
                     items.add(new ConflictPage.Item(row.key(), conflict));
@@ -99,14 +102,25 @@ public final class ConflictReader {
         return filter.origin() == state.getContext().getSite() ? localCount > 0 : recordCount > localCount;
     }
 
+    /** Reads the first records that match among {@code indexRows}, with one load for all of them. */
+    private List<TableRecord> readIndexedRecords(List<TableRecord> indexRows, ConflictFilter filter) {
+        List<byte[]> ids = indexRows.stream()
+                .filter(row -> ConflictKeys.decodeTimeKey(row.key()).matchesFilter(filter))
+                .map(row -> ConflictKeys.extractId(row.key()))
+                .toList();
+        return state.getTable(Table.CONFLICTS).getRecords(ids, MAX_PAGE_BYTES);
+    }
+
     // A matching index row lacks its record only while a snapshot import is in progress.
-    private @Nullable ConflictRecord readConflict(Table table, TableRecord row, ConflictFilter filter) {
-        if (table == Table.CONFLICTS) {
-            return ConflictRecord.readFrom(new ByteReader(row.value()));
+    private @Nullable ConflictRecord readConflict(
+            Table table, TableRecord row, ConflictFilter filter, Queue<TableRecord> records) {
+        if (table != Table.CONFLICTS && !ConflictKeys.decodeTimeKey(row.key()).matchesFilter(filter)) {
+            return null;
         }
-        return ConflictKeys.decodeTimeKey(row.key()).matchesFilter(filter)
-                ? findById(ConflictKeys.extractId(row.key()))
-                : null;
+        byte[] id = table == Table.CONFLICTS ? row.key() : ConflictKeys.extractId(row.key());
+        return !records.isEmpty() && Arrays.equals(records.element().key(), id)
+                ? ConflictRecord.readFrom(new ByteReader(records.remove().value()))
+                : findById(id);
     }
 
     private @Nullable ConflictRecord findById(byte[] id) {

@@ -6,6 +6,7 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.BackgroundQueue;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ScanOrder;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
@@ -95,11 +96,16 @@ final class FutureVersionCounter {
         private final long startNanos = context.getMonotonicNanos();
         private final long threshold = getThreshold();
         private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
+        private final PendingLoads loads = new PendingLoads();
         private long position = ScanOrder.START;
 
         @Override
         public boolean runBatch(BackgroundQueue queue) {
-            var page = state.getCommitted().getStorage().getDocuments().scanMetadata(position, DOCUMENTS_PER_BATCH);
+            var documents = state.getCommitted().getStorage().getDocuments();
+            var page = loads.tryRead(context.getStorage(), () -> documents.scanMetadata(position, DOCUMENTS_PER_BATCH));
+            if (page == null) {
+                return true;
+            }
             queue.consumeScanBudget();
             page.documents().stream()
                     .mapToLong(document -> document.metadata().version().timestamp())

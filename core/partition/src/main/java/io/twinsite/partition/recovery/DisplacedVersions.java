@@ -13,6 +13,7 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.BackgroundQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.storage.PendingLoads;
 
 /**
  * Finds the versions that a peer which went backward replaces without having seen them, and streams them to that peer.
@@ -27,6 +28,7 @@ public final class DisplacedVersions {
 
     private final LeaderState state;
     private final MergeState merge;
+    private final PendingLoads loads = new PendingLoads();
     private byte[] removalCursor = FIRST_KEY;
 
     public DisplacedVersions(LeaderState state, MergeState merge) {
@@ -70,9 +72,13 @@ public final class DisplacedVersions {
 
     /** Removes a batch of the committed rows, and returns whether more may follow. */
     boolean removeRows(BackgroundQueue queue) {
-        var rows = state.getCommitted()
-                .getTable(Table.MERGE_VERSIONS)
-                .scanRecords(removalCursor, null, ROWS_PER_BATCH, Integer.MAX_VALUE);
+        var table = state.getCommitted().getTable(Table.MERGE_VERSIONS);
+        var rows = loads.tryRead(
+                state.getContext().getStorage(),
+                () -> table.scanRecords(removalCursor, null, ROWS_PER_BATCH, Integer.MAX_VALUE));
+        if (rows == null) {
+            return true;
+        }
         for (var row : rows) {
             state.deleteRecord(Table.MERGE_VERSIONS, row.key());
             queue.consumeBudget(row.key().length);

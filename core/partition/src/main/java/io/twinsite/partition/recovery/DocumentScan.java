@@ -7,6 +7,7 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.BackgroundQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ScanOrder;
 import java.util.function.BiConsumer;
 
@@ -16,6 +17,7 @@ final class DocumentScan {
     private static final int PAGE_BYTES = 256 << 10;
 
     private final LeaderState state;
+    private final PendingLoads loads = new PendingLoads();
 
     DocumentScan(LeaderState state) {
         this.state = state;
@@ -28,8 +30,12 @@ final class DocumentScan {
     /** Passes the next page's keys, with their newest metadata, to {@code visitor}; returns whether more follow. */
     boolean visitPage(BackgroundQueue queue, BiConsumer<Key, DocumentMetadata> visitor) {
         long position = state.getValue(HeaderField.MERGE_SCAN_POSITION);
-        DocumentPage page =
-                state.getCommitted().getStorage().getDocuments().scanDocuments(position, PAGE_DOCUMENTS, PAGE_BYTES);
+        var documents = state.getCommitted().getStorage().getDocuments();
+        DocumentPage page = loads.tryRead(
+                state.getContext().getStorage(), () -> documents.scanDocuments(position, PAGE_DOCUMENTS, PAGE_BYTES));
+        if (page == null) {
+            return true;
+        }
         queue.consumeScanBudget();
         for (Document document : page.documents()) {
             queue.consumeBudget(document.content().getSizeBytes());

@@ -15,6 +15,7 @@ import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.FirstHandshake;
 import io.twinsite.partition.recovery.MergeCoordinator;
+import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.recovery.ReplacedStreams;
 import io.twinsite.partition.recovery.StaleReadGuard;
 import io.twinsite.partition.repair.DamageGuard;
@@ -39,6 +40,7 @@ public final class InboundStream {
     private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
     private final ReplacedStreams replacedStreams;
+    private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
 
     /**
@@ -71,6 +73,7 @@ public final class InboundStream {
         this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
         this.replacedStreams = new ReplacedStreams(state);
+        this.merge = new MergeState(state);
     }
 
     /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
@@ -122,7 +125,7 @@ public final class InboundStream {
         return state.getCommitted()
                 .getStorage()
                 .getDocuments()
-                .prefetchDocument(key, /* includesContent= */ false, onLoaded);
+                .prefetchDocument(key, /* includesContent= */ merge.isMerging(), onLoaded);
     }
 
     public Metadata readMetadata(Key key) {

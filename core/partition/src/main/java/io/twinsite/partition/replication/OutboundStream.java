@@ -12,10 +12,13 @@ import io.twinsite.partition.recovery.StaleReadGuard;
 import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.PendingLoads;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The committed, locally originated mutations that the other site has not acknowledged (rule 2). */
 public final class OutboundStream {
@@ -28,6 +31,7 @@ public final class OutboundStream {
     private final PartitionDictionaries dictionaries;
     private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
+    private final PendingLoads loads = new PendingLoads();
     private StreamControls controls;
     private boolean isTrimTimerRunning;
 
@@ -133,6 +137,15 @@ public final class OutboundStream {
     /** Returns consecutive mutations from {@code fromSequence}, ending with the one that reaches {@code maxBytes}. */
     public List<Mutation> readMutations(long fromSequence, int maxBytes) {
         return dictionaries.makeDecodableAtTarget(mutationLog.readMutations(fromSequence, maxBytes), maxBytes);
+    }
+
+    /** See {@link PendingLoads#tryRead}. */
+    public <T> @Nullable T tryRead(Supplier<T> read) {
+        return loads.tryRead(state.getContext().getStorage(), read);
+    }
+
+    public boolean isLoading() {
+        return loads.isLoading();
     }
 
     /**

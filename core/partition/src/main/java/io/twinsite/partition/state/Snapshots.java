@@ -29,10 +29,17 @@ public final class Snapshots {
             @Override
             public byte @Nullable [] readChunk(int targetBytes) {
                 try {
-                    return export.hasNextChunk() ? export.readNextChunk(targetBytes) : null;
+                    return export.hasNextChunk()
+                            ? state.getContext().getStorage().readResident(() -> export.readNextChunk(targetBytes))
+                            : null;
                 } catch (DamagedDocumentException | ExpiredSnapshotException _) {
                     return new byte[0];
                 }
+            }
+
+            @Override
+            public boolean isLoading() {
+                return export.isLoading();
             }
 
             @Override

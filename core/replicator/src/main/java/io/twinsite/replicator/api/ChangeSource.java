@@ -6,6 +6,8 @@ import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's log of majority-committed, locally originated mutations. Used on the shard's thread only. */
 public interface ChangeSource {
@@ -42,6 +44,16 @@ public interface ChangeSource {
 
     /** Returns about {@code maxBytes} of consecutive entries, at least the one at {@code fromSequence}. */
     List<Mutation> readMutations(long fromSequence, int maxBytes);
+
+    /** Returns the result of {@code read}, or null if its {@link #readMutations} would wait for the disk. */
+    default <T> @Nullable T tryRead(Supplier<T> read) {
+        return read.get();
+    }
+
+    /** Returns whether the entries for which {@link #tryRead} returned null are still being loaded. */
+    default boolean isLoading() {
+        return false;
+    }
 
     /** Allows the log to drop the entries up to and including {@code throughSequence}. */
     void releaseMutations(long throughSequence);

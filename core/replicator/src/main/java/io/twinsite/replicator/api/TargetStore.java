@@ -67,7 +67,8 @@ public interface TargetStore {
     /** Returns whether a committed elided write has lost and lacks its body, or still awaits its verdict. */
     boolean hasMissingBodies();
 
-    /** Returns, in ascending order, sequences above {@code afterSequence} of elided writes that lost (rule 9). */
+    /** Returns, in ascending order, sequences above {@code afterSequence} of elided writes that lost (rule 9). Null while they are being loaded. */
+    @Nullable
     List<Long> listMissingBodies(long afterSequence, int maxCount);
 
     /** Completes the conflict record of the write at {@code sequence}; {@code original} is null if the source lacks it. */

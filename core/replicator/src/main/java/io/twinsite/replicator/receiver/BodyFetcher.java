@@ -34,6 +34,9 @@ final class BodyFetcher {
             return;
         }
         List<Long> sequences = target.listMissingBodies(cursorSequence, MAX_REQUEST_COUNT);
+        if (sequences == null) {
+            return;
+        }
         if (!sequences.isEmpty()) {
             requestedSequences.addAll(sequences);
             cursorSequence = sequences.getLast();

@@ -72,25 +72,26 @@ public final class Receiver {
         return loadCount;
     }
 
-    public void handleMessage(Link link, Message.ToTarget message, long nowNanos) {
+    /** Returns the messages that a last fragment completes. The caller loads their documents, and passes them next. */
+    public List<Message> handleMessage(Link link, Message.ToTarget message, long nowNanos) {
         if (message instanceof Message.Open open) {
             openSession(link, open);
-            return;
+            return List.of();
         }
         InboundSession session = findSession(link, message.partition());
         if (session == null || !session.isEstablished()) {
-            return;
+            return List.of();
         }
         if (session.target.isClosing()) {
             closeSession(message.partition());
-            return;
+            return List.of();
         }
         unacknowledgedPartitions.set(message.partition());
         if (message instanceof Message.Fragment fragment) {
-            handleFragment(session, fragment, nowNanos);
-        } else {
-            handleData(session, message, nowNanos);
+            return handleFragment(session, fragment);
         }
+        handleData(session, message, nowNanos);
+        return List.of();
     }
 
     public void acknowledgeCheckpoints(long nowNanos) {
@@ -106,12 +107,21 @@ public final class Receiver {
         return resolver.getStatus();
     }
 
-    private void handleFragment(InboundSession session, Message.Fragment fragment, long nowNanos) {
+    private List<Message> handleFragment(InboundSession session, Message.Fragment fragment) {
         ByteWriter payload = session.appendFragment(fragment);
-        if (payload != null) {
-            PayloadDecoder.decodePayload(payload.getBuffer(), 0, payload.getSize(), sourceSite, compressor)
-                    .forEach(message -> handleData(session, message, nowNanos));
+        if (payload == null) {
+            return List.of();
         }
+        List<Message> messages =
+                PayloadDecoder.decodePayload(payload.getBuffer(), 0, payload.getSize(), sourceSite, compressor);
+        for (Message message : messages) {
+            boolean isData = message instanceof Message.Batch || message instanceof Message.Bodies;
+            if (!isData || ((Message.ToTarget) message).partition() != fragment.partition()) {
+                throw new MalformedDataException("message cannot be fragmented: type=%s, fragmentPartition=%d"
+                        .formatted(message.getClass().getSimpleName(), fragment.partition()));
+            }
+        }
+        return messages;
     }
 
     private void handleData(InboundSession session, Message message, long nowNanos) {
@@ -121,9 +131,6 @@ public final class Receiver {
         } else if (message instanceof Message.Bodies bodies) {
             pacer.chargeMutations(bodies.mutations().size());
             session.bodyFetcher.storeBodies(bodies, nowNanos);
-        } else {
-            throw new MalformedDataException(
-                    "message cannot be fragmented: type=" + message.getClass().getSimpleName());
         }
     }
 

@@ -9,6 +9,7 @@ import io.twinsite.replicator.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one partition's stream to one remote node, from a handshake until either side closes it. */
@@ -29,6 +30,9 @@ final class OutboundSession {
     final long nonce;
     boolean queuedForData;
     boolean queuedForBodies;
+
+    /** Whether the last turn ended at entries that were not in memory. */
+    boolean missedTurn;
 
     private final int partition;
     private final ChangeSource source;
@@ -154,7 +158,10 @@ final class OutboundSession {
     }
 
     private int sendNextBatch() {
-        List<Mutation> batch = BatchReader.readBatch(source, getNextSequence());
+        List<Mutation> batch = tryRead(() -> BatchReader.readBatch(source, getNextSequence()));
+        if (batch == null) {
+            return 0;
+        }
         context.progressCount += batch.size();
         return sendBatch(new Message.Batch(partition, batch));
     }
@@ -196,7 +203,11 @@ final class OutboundSession {
                     if (readCount >= maxReadCount) {
                         break;
                     }
-                    page = source.readMutations(nextSequence, BODY_PAGE_BYTES);
+                    List<Mutation> nextPage = tryRead(() -> source.readMutations(nextSequence, BODY_PAGE_BYTES));
+                    if (nextPage == null) {
+                        break;
+                    }
+                    page = nextPage;
                     readCount += 1 + (int) (MutationRanges.sumSizeBytes(page) / BatchReader.QUANTUM_BYTES);
                 }
                 mutations.add(page.get((int) (nextSequence - page.getFirst().sequence())));
@@ -204,7 +215,9 @@ final class OutboundSession {
             }
             sequence = requestedBodies.removeFirst();
         }
-        sendMessage(new Message.Bodies(partition, sequence, mutations), sizeBytes);
+        if (sequence > 0) {
+            sendMessage(new Message.Bodies(partition, sequence, mutations), sizeBytes);
+        }
         return readCount;
     }
 
@@ -218,9 +231,25 @@ final class OutboundSession {
         RangeReader reader = rangeReader != null && isReadingRange()
                 ? rangeReader
                 : new RangeReader(source::readMutations, getNextSequence());
-        context.progressCount += Math.ceilDiv(reader.readPage(Link.FRAME_BYTES), STEPS_PER_RANGE_ENTRY);
-        rangeReader = reader.isComplete(source.getLastSequence()) ? null : reader;
-        return rangeReader == null ? sendRange(BatchReader.closeBatch(source, reader.getMutations())) : 0;
+        // A session that waits for a load keeps no part of its range, or all sessions could hold one at once.
+        rangeReader = null;
+        Integer entryCount = tryRead(() -> reader.readPage(Link.FRAME_BYTES));
+        if (entryCount == null) {
+            return 0;
+        }
+        context.progressCount += Math.ceilDiv(entryCount, STEPS_PER_RANGE_ENTRY);
+        if (!reader.isComplete(source.getLastSequence())) {
+            rangeReader = reader;
+            return 0;
+        }
+        List<Mutation> range = tryRead(() -> BatchReader.closeBatch(source, reader.getMutations()));
+        return range == null ? 0 : sendRange(range);
+    }
+
+    private <T> @Nullable T tryRead(Supplier<T> read) {
+        T result = source.tryRead(read);
+        missedTurn = result == null;
+        return result;
     }
 
     // A range commits as a whole, which delays the target's local writes, so one that saves little is sent in batches.
@@ -244,7 +273,7 @@ final class OutboundSession {
     }
 
     private boolean canSend() {
-        return streaming && !source.getControls().paused() && !isObsolete();
+        return streaming && !source.getControls().paused() && !isObsolete() && !source.isLoading();
     }
 
     private void sendMessage(Message.ToTarget message, long sizeBytes) {

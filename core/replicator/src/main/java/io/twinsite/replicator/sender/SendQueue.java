@@ -35,12 +35,24 @@ final class SendQueue {
     void scheduleSession(OutboundSession session) {
         if (!session.queuedForData && session.canSendData()) {
             session.queuedForData = true;
-            dataSessions.add(session);
+            addSession(dataSessions, session);
         }
         if (!session.queuedForBodies && session.canSendBodies()) {
             session.queuedForBodies = true;
-            bodySessions.add(session);
+            addSession(bodySessions, session);
         }
+    }
+
+    // A session whose load has ended goes first, because a whole round on a slow link would outlast the loaded entries.
+    private static void addSession(ArrayDeque<OutboundSession> sessions, OutboundSession session) {
+        if (!session.missedTurn || sessions.isEmpty()) {
+            sessions.addLast(session);
+            return;
+        }
+        // The first session may be within a range.
+        OutboundSession first = sessions.removeFirst();
+        sessions.addFirst(session);
+        sessions.addFirst(first);
     }
 
     /** Adds data to the link's next frame until its payload reaches {@code limitBytes}, or a range needs another page. */

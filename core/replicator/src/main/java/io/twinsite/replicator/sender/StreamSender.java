@@ -1,5 +1,6 @@
 package io.twinsite.replicator.sender;
 
+import io.twinsite.model.Mutation;
 import io.twinsite.replicator.api.ChangeSource;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
@@ -84,6 +85,8 @@ final class StreamSender {
     }
 
     void reportContact(long nowNanos) {
+        // A status query cannot wait for a load.
+        updateOldestEntry();
         if (session != null && session.isStreaming() && !session.link.isStalled(nowNanos)) {
             source.recordContact();
         }
@@ -175,11 +178,21 @@ final class StreamSender {
         if (sequence > inheritedSequence) {
             return TimeUnit.NANOSECONDS.toMillis(commitTimes.getOldestAgeNanos(nowNanos));
         }
-        if (sequence != oldestSequence) {
-            oldestSequence = sequence;
-            oldestCreatedMillis = source.readMutations(sequence, 1).getFirst().createdMillis();
+        updateOldestEntry();
+        return oldestSequence == 0 ? 0 : Math.max(0, source.getClockMillis() - oldestCreatedMillis);
+    }
+
+    /** Reads the creation time of the oldest unacknowledged entry, if that is inherited and in memory. */
+    private void updateOldestEntry() {
+        long sequence = Math.max(checkpoint, source.getTrimmedSequence()) + 1;
+        if (sequence > inheritedSequence || sequence == oldestSequence) {
+            return;
         }
-        return Math.max(0, source.getClockMillis() - oldestCreatedMillis);
+        List<Mutation> page = source.tryRead(() -> source.readMutations(sequence, 1));
+        if (page != null) {
+            oldestSequence = sequence;
+            oldestCreatedMillis = page.getFirst().createdMillis();
+        }
     }
 
     private void handleOpened(OutboundSession current, Message.Opened opened, long nowNanos) {

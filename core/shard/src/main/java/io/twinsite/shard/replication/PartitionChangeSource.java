@@ -10,6 +10,8 @@ import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.replicator.api.ChangeSource;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's outbound stream, for the duration of one leadership. */
 public final class PartitionChangeSource implements ChangeSource {
@@ -59,6 +61,16 @@ public final class PartitionChangeSource implements ChangeSource {
     @Override
     public List<Mutation> readMutations(long fromSequence, int maxBytes) {
         return stream.readMutations(fromSequence, maxBytes);
+    }
+
+    @Override
+    public <T> @Nullable T tryRead(Supplier<T> read) {
+        return stream.tryRead(read);
+    }
+
+    @Override
+    public boolean isLoading() {
+        return stream.isLoading();
     }
 
     @Override

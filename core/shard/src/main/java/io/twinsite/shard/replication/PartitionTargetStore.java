@@ -106,7 +106,7 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public List<Long> listMissingBodies(long afterSequence, int maxCount) {
+    public @Nullable List<Long> listMissingBodies(long afterSequence, int maxCount) {
         return missingBodies.listSequences(afterSequence, maxCount);
     }
 

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -34,6 +35,7 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     private boolean isEvictingPages;
     private int deletedFileCount;
     private Runnable waitListener = () -> {};
+    private LongConsumer cacheMissListener = _ -> {};
 
     public MemoryDisk() {
         recordDirectoryVersion();
@@ -185,6 +187,16 @@ public final class MemoryDisk implements Disk, SegmentDisk {
 
     void waitForDevice() {
         waitListener.run();
+    }
+
+    /** Evicts the mapped files. {@code listener} receives the size of each later read that includes evicted bytes. */
+    void evictPages(LongConsumer listener) {
+        cacheMissListener = listener;
+        files.values().forEach(MemoryFile::evictMappedPages);
+    }
+
+    void recordCacheMiss(long byteCount) {
+        cacheMissListener.accept(byteCount);
     }
 
     void setEvictingPages(boolean isEvicting) {

@@ -6,7 +6,9 @@ import io.twinsite.storage.logstructured.EngineEnvironment;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -28,6 +30,8 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
 
     private final EventLoop loop;
     private final EngineDisks disks;
+    private final LongSummaryStatistics backgroundReads = new LongSummaryStatistics();
+    private final List<Throwable> blockingReads = new ArrayList<>();
     private long clockOffsetNanos;
     private long prefetchCount;
     private boolean isInTask;
@@ -66,6 +70,24 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     public void setReadsSlow(boolean areSlow) {
         areReadsSlow = areSlow;
         disks.segmentDisk().setEvictingPages(areSlow);
+    }
+
+    /** Empties the page cache of the segments and the store. A read that then misses it is recorded. */
+    public void evictPages() {
+        disks.segmentDisk().evictPages(this::recordCacheMiss);
+        disks.store().evictValues(this::recordCacheMiss);
+    }
+
+    /** Returns the sizes of the background tasks' reads of evicted data. */
+    public LongSummaryStatistics getBackgroundReads() {
+        return backgroundReads;
+    }
+
+    /** Returns the stack of each read of evicted data outside a background task, since the previous call. */
+    public List<Throwable> takeBlockingReads() {
+        List<Throwable> reads = List.copyOf(blockingReads);
+        blockingReads.clear();
+        return reads;
     }
 
     /** Advances only the engine's clock, as if no background round had run for {@code duration}. */
@@ -138,6 +160,14 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     @Override
     public void stopThreads() {
         isStopped = true;
+    }
+
+    private void recordCacheMiss(long byteCount) {
+        if (isInTask) {
+            backgroundReads.accept(byteCount);
+        } else {
+            blockingReads.add(new AssertionError("a shard waited for the disk: byteCount=" + byteCount));
+        }
     }
 
     private static void drainQueue(Queue<Runnable> queue) {

@@ -141,6 +141,10 @@ final class MemoryFile implements DiskFile, SegmentFile {
         mappings.clear();
     }
 
+    void evictMappedPages() {
+        mappings.forEach(MemoryMapping::evictPages);
+    }
+
     int getMappingCount() {
         return mappings.size();
     }

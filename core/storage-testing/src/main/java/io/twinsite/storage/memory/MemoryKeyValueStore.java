@@ -8,11 +8,13 @@ import io.twinsite.storage.keyvalue.PartitionDamage;
 import io.twinsite.storage.keyvalue.RecordedBatch;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -25,6 +27,10 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
     private final PartitionDamage damage = new PartitionDamage();
+
+    /** The listener of each value that was evicted and not read since. Shared with the snapshots. */
+    private IdentityHashMap<byte[], LongConsumer> evictedValues = new IdentityHashMap<>();
+
     private Runnable waitListener = () -> {};
     private LongSupplier freeBytes = () -> Long.MAX_VALUE;
 
@@ -68,7 +74,7 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     @Override
     public synchronized byte @Nullable [] getValue(byte[] key) {
         byte[] value = values.get(key);
-        return value == null ? null : verifyValue(key, value);
+        return value == null ? null : readValue(key, value);
     }
 
     @Override
@@ -102,7 +108,8 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     @Override
     public void putValue(byte[] key, byte[] value) {
-        values.put(key, value);
+        // Callers share their empty arrays, and evictedValues compares by identity.
+        values.put(key, value.length == 0 ? new byte[0] : value);
     }
 
     @Override
@@ -117,13 +124,20 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     @Override
     public synchronized Snapshot openSnapshot(int partition) {
-        return copyValues(
+        var snapshot = copyValues(
                 values.subMap(new KeySpace(partition, 0).getStartKey(), new KeySpace(partition + 1, 0).getStartKey()));
+        snapshot.evictedValues = evictedValues;
+        return snapshot;
     }
 
     @Override
     public PartitionDamage getDamage() {
         return damage;
+    }
+
+    /** Evicts every value. {@code listener} receives the size of each at its next read. */
+    synchronized void evictValues(LongConsumer listener) {
+        values.values().forEach(value -> evictedValues.put(value, listener));
     }
 
     void setWaitListener(Runnable listener) {
@@ -148,7 +162,15 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
         var entry = values.ceilingEntry(fromKey);
         return entry == null || Arrays.compareUnsigned(entry.getKey(), toKey) >= 0
                 ? null
-                : new TableRecord(entry.getKey(), verifyValue(entry.getKey(), entry.getValue()));
+                : new TableRecord(entry.getKey(), readValue(entry.getKey(), entry.getValue()));
+    }
+
+    private byte[] readValue(byte[] key, byte[] value) {
+        LongConsumer listener = evictedValues.isEmpty() ? null : evictedValues.remove(value);
+        if (listener != null) {
+            listener.accept(value.length);
+        }
+        return verifyValue(key, value);
     }
 
     private static MemoryKeyValueStore copyValues(SortedMap<byte[], byte[]> source) {

@@ -15,6 +15,7 @@ final class MemoryMapping implements SegmentMapping {
     private final Arena arena = Arena.ofConfined();
     private final MemorySegment data;
     private final BitSet residentBytes = new BitSet();
+    private final BitSet evictedBytes = new BitSet();
 
     MemoryMapping(MemoryDisk disk, MemoryFile file) {
         this.disk = disk;
@@ -32,7 +33,15 @@ final class MemoryMapping implements SegmentMapping {
         boolean isResident = !disk.isEvictingPages() || residentBytes.nextClearBit((int) fromOffset) >= toOffset;
         // A loaded range survives one query.
         residentBytes.clear((int) fromOffset, (int) Math.max(fromOffset, toOffset));
-        return isResident;
+        return isResident && !isEvicted(fromOffset, toOffset);
+    }
+
+    @Override
+    public void recordAccess(long fromOffset, long toOffset) {
+        if (isEvicted(fromOffset, toOffset)) {
+            evictedBytes.clear((int) fromOffset, (int) toOffset);
+            disk.recordCacheMiss(toOffset - fromOffset);
+        }
     }
 
     @Override
@@ -46,6 +55,7 @@ final class MemoryMapping implements SegmentMapping {
         if (!arena.scope().isAlive()) {
             throw new ClosedChannelException();
         }
+        recordAccess(fromOffset, toOffset);
         file.checkReadable(fromOffset, toOffset);
         residentBytes.set((int) fromOffset, (int) Math.max(fromOffset, toOffset));
     }
@@ -54,6 +64,16 @@ final class MemoryMapping implements SegmentMapping {
     public void close() {
         file.removeMapping(this);
         arena.close();
+    }
+
+    void evictPages() {
+        evictedBytes.set(0, (int) data.byteSize());
+    }
+
+    private boolean isEvicted(long fromOffset, long toOffset) {
+        return !evictedBytes.isEmpty()
+                && fromOffset < toOffset
+                && !evictedBytes.get((int) fromOffset, (int) toOffset).isEmpty();
     }
 
     void updateContent(byte[] content) {

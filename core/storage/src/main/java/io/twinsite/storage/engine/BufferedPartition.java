@@ -22,6 +22,7 @@ final class BufferedPartition implements PartitionStorage {
     private final int partition;
     private final BufferedShard shard;
     private final KeyValueStore store;
+    private final StoreLoader loader;
     private final byte[] stateKey;
     private final DocumentBackend.Documents documents;
     private final BufferedTable spilledMutations;
@@ -44,17 +45,20 @@ final class BufferedPartition implements PartitionStorage {
             int partition,
             BufferedShard shard,
             KeyValueStore store,
+            StoreLoader loader,
             DocumentBackend backend,
             UnflushedBytes unflushedBytes) {
         this.partition = partition;
         this.shard = shard;
         this.store = store;
+        this.loader = loader;
+        var reader = loader.wrapReader(store);
         this.stateKey = new KeySpace(partition, KeySpace.PARTITION_STATE).getStartKey();
         this.documents = backend.openDocuments(partition, store, unflushedBytes);
         var mutationSpace = new KeySpace(partition, KeySpace.MUTATIONS);
-        this.spilledMutations = new BufferedTable(mutationSpace, store, unflushedBytes);
+        this.spilledMutations = new BufferedTable(mutationSpace, reader, unflushedBytes);
         this.mutationLog = new BufferedMutationLog(mutationSpace, spilledMutations, unflushedBytes);
-        Arrays.setAll(tables, tableId -> new BufferedTable(new KeySpace(partition, tableId), store, unflushedBytes));
+        Arrays.setAll(tables, tableId -> new BufferedTable(new KeySpace(partition, tableId), reader, unflushedBytes));
         components.addAll(Arrays.asList(tables));
         components.add(documents);
         components.add(mutationLog);
@@ -108,7 +112,7 @@ final class BufferedPartition implements PartitionStorage {
 
     @Override
     public SnapshotExport openExport(Set<Key> lostKeys) {
-        return new SnapshotWriter(this, store.openSnapshot(partition), lostKeys);
+        return new SnapshotWriter(this, store.openSnapshot(partition), loader, lostKeys);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class BufferedShard implements ShardStorage {
     private final KeyValueStore store;
     private final DocumentBackend backend;
     private final Executor flushExecutor;
+    private final ReadScope readScope;
     private final SnapshotInstaller installer;
     private final List<BufferedPartition> partitions = new ArrayList<>();
     private final UnflushedBytes unflushedBytes = new UnflushedBytes();
@@ -57,6 +59,17 @@ public final class BufferedShard implements ShardStorage {
         CompletableFuture<Void> commit;
     }
 
+    /** Like the next constructor, but loads records on the shard's thread. */
+    public BufferedShard(
+            int shardIndex,
+            EngineOptions options,
+            KeyValueStore store,
+            DocumentBackend backend,
+            Executor flushExecutor,
+            SnapshotFiles files) {
+        this(shardIndex, options, store, backend, flushExecutor, files, new ReadScope(), Runnable::run);
+    }
+
     /** Opens the shard's partitions as of the last commit to {@code store}. */
     public BufferedShard(
             int shardIndex,
@@ -64,15 +77,19 @@ public final class BufferedShard implements ShardStorage {
             KeyValueStore store,
             DocumentBackend backend,
             Executor flushExecutor,
-            SnapshotFiles snapshotFiles) {
+            SnapshotFiles snapshotFiles,
+            ReadScope readScope,
+            Executor loadExecutor) {
         this.shardIndex = shardIndex;
         this.options = options;
         this.store = store;
         this.backend = backend;
         this.flushExecutor = flushExecutor;
+        this.readScope = readScope;
+        var loader = new StoreLoader(store, readScope, loadExecutor);
         this.installer = new SnapshotInstaller(snapshotFiles);
         for (int partition = shardIndex; partition < options.partitionCount(); partition += options.shardCount()) {
-            partitions.add(new BufferedPartition(partition, this, store, backend, unflushedBytes));
+            partitions.add(new BufferedPartition(partition, this, store, loader, backend, unflushedBytes));
         }
         // Damage that is already known must not make a partition dirty, which would overwrite its stored state.
         store.getDamage().drainDamage(this::hasPartition, (cause, partition) -> addDamage(partition, cause));
@@ -91,6 +108,7 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public void tick(long monotonicNanos, IntConsumer flushListener) {
+        readScope.expireLoads(monotonicNanos);
         store.getDamage()
                 .drainDamage(
                         this::hasPartition,
@@ -115,6 +133,11 @@ public final class BufferedShard implements ShardStorage {
         if (runningFlush != null && runningFlush.commit == null) {
             freezeNextPartitions(runningFlush);
         }
+    }
+
+    @Override
+    public <T> T readResident(Supplier<T> read) {
+        return readScope.runRead(/* isReadNonBlocking= */ true, read);
     }
 
     @Override

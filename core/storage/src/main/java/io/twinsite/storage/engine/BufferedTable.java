@@ -32,6 +32,17 @@ final class BufferedTable implements RecordTable, BufferedComponent {
     }
 
     @Override
+    public List<TableRecord> getRecords(List<byte[]> keys, int maxBytes) {
+        List<byte[]> storeKeys = keys.stream().map(space::createKey).toList();
+        var records = store instanceof StoreLoader.Reader reader
+                ? reader.getRecords(buffer, storeKeys, maxBytes)
+                : StoreLoader.readRecords(buffer, storeKeys, maxBytes);
+        return records.stream()
+                .map(record -> new TableRecord(KeySpace.getSuffix(record.key()), record.value()))
+                .toList();
+    }
+
+    @Override
     public void putRecord(byte[] key, byte[] value) {
         byte[] replaced = buffer.putValue(space.createKey(key), value);
         unflushedBytes.addBytes(

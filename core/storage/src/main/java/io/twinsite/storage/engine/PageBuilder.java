@@ -23,14 +23,12 @@ public final class PageBuilder {
 
     /** Returns whether a document at {@code position} belongs to the next page. */
     public boolean isFullBefore(long position) {
-        return !documents.isEmpty()
-                && position != lastPosition
-                && (documents.size() >= maxCount || byteCount >= maxBytes);
+        return canEndBefore(position) && (documents.size() >= maxCount || byteCount >= maxBytes);
     }
 
-    /** Ends the page at the next position boundary. */
-    public void markFull() {
-        maxCount = 0;
+    /** Returns whether the page is not empty and holds no document at {@code position}. */
+    public boolean canEndBefore(long position) {
+        return !documents.isEmpty() && position != lastPosition;
     }
 
     /** Adds a document. Positions must not decrease; documents that share one may come in any order. */

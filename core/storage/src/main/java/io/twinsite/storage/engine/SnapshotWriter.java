@@ -7,6 +7,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.NotResidentException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.SnapshotExport;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Encodes a point-in-time view of a partition: documents, then mutations, then each table, then the trailer. */
@@ -34,15 +36,19 @@ final class SnapshotWriter implements SnapshotExport {
     private int tableId;
     private byte[] nextRecordKey = {};
     private long itemCount;
+    private CompletableFuture<?> lastLoad = CompletableFuture.completedFuture(null);
+    private boolean hasLoadedTables;
     private boolean isComplete;
     private boolean isClosed;
 
-    SnapshotWriter(BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot, Set<Key> lostKeys) {
+    SnapshotWriter(
+            BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot, StoreLoader loader, Set<Key> lostKeys) {
+        var reader = loader.wrapReader(storeSnapshot);
         this.storeSnapshot = storeSnapshot;
         this.documents = partition.getDocuments().openSnapshot(storeSnapshot);
-        this.mutationLog = partition.getMutationLog().copyOnto(storeSnapshot);
+        this.mutationLog = partition.getMutationLog().copyOnto(reader);
         this.tables = IntStream.range(0, PartitionStorage.TABLE_COUNT)
-                .mapToObj(id -> partition.getTable(id).copyOnto(storeSnapshot))
+                .mapToObj(id -> partition.getTable(id).copyOnto(reader))
                 .toList();
         this.appliedIndex = partition.getAppliedIndex();
         this.header = partition.getHeader();
@@ -67,8 +73,39 @@ final class SnapshotWriter implements SnapshotExport {
         }
         var chunk = new ByteWriter();
         chunk.writeByte(SnapshotFormat.VERSION);
+
         writeLostDocuments(chunk);
-        // A chunk holds at most one page, because a page ends early to bound the time spent waiting for the disk.
+        try {
+            writeItems(chunk, targetBytes);
+        } catch (NotResidentException miss) {
+            lastLoad = miss.getLoad();
+            loadTablesOnce();
+        }
+        return chunk.toByteArray();
+    }
+
+    @Override
+    public boolean isLoading() {
+        return !lastLoad.isDone();
+    }
+
+    // Most tables are small or empty, so loading their first records together saves a wait for each.
+    private void loadTablesOnce() {
+        if (nextPosition != ScanOrder.END || hasLoadedTables) {
+            return;
+        }
+        hasLoadedTables = true;
+        for (BufferedTable table : tables) {
+            try {
+                var _ = table.scanRecords(new byte[0], null, 1, 1);
+            } catch (NotResidentException miss) {
+                lastLoad = CompletableFuture.allOf(lastLoad, miss.getLoad());
+            }
+        }
+    }
+
+    // Invariant: each step reads before it writes or advances, so one that is not resident leaves the chunk valid.
+    private void writeItems(ByteWriter chunk, int targetBytes) {
         do {
             int remainingBytes = Math.max(1, targetBytes - chunk.getSize());
             if (nextPosition != ScanOrder.END) {
@@ -80,8 +117,7 @@ final class SnapshotWriter implements SnapshotExport {
             } else {
                 writeTrailer(chunk);
             }
-        } while (!isComplete && nextPosition == ScanOrder.END && chunk.getSize() < targetBytes);
-        return chunk.toByteArray();
+        } while (!isComplete && chunk.getSize() < targetBytes);
     }
 
     @Override

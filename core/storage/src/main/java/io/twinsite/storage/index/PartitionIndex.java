@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's index, which also keeps the segments' live byte counts. The shard thread and the garbage collector
+ * One partition's index, which also keeps the segments' live byte counts. The shard thread and the background threads
  * share it through its monitor, which is never held during I/O.
  */
 public final class PartitionIndex implements IndexView, BufferedComponent, AutoCloseable {
@@ -225,8 +225,9 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         public void close() {
             synchronized (PartitionIndex.this) {
                 snapshots.remove(this);
+                // A readahead may still be listing the copies.
+                Arrays.stream(copies).filter(Objects::nonNull).forEach(IndexSlice::clear);
             }
-            Arrays.stream(copies).filter(Objects::nonNull).forEach(IndexSlice::clear);
         }
 
         private void preserveSlice(int sliceIndex) {

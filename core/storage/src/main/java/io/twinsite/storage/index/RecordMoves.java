@@ -27,6 +27,20 @@ public final class RecordMoves {
         values[offset + NEW_LOCATION_OFFSET] = Location.NONE;
     }
 
+    /** Puts the moves in scan order. */
+    public void sortByPosition() {
+        int indexBits = Integer.SIZE - 1;
+        long[] order = new long[count];
+        Arrays.setAll(order, index -> getPosition(index) << indexBits | index);
+        Arrays.sort(order);
+        long[] sorted = new long[count * VALUES_PER_MOVE];
+        for (int index = 0; index < count; index++) {
+            int sourceIndex = (int) order[index] & Integer.MAX_VALUE;
+            System.arraycopy(values, sourceIndex * VALUES_PER_MOVE, sorted, index * VALUES_PER_MOVE, VALUES_PER_MOVE);
+        }
+        values = sorted;
+    }
+
     public int getCount() {
         return count;
     }

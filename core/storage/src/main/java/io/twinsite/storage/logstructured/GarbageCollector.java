@@ -104,10 +104,7 @@ final class GarbageCollector {
         if (!sources.isEmpty()) {
             return compactor.compactSegments(sources, planner.getWorkFraction()) ? 0 : NO_SPACE_NANOS;
         }
-        if (planner.isIdle()) {
-            sorter.sortNextSegment(collectable, startNanos);
-        }
-        return IDLE_NANOS;
+        return planner.isIdle() && sorter.sortNextSegment(collectable, startNanos) ? 0 : IDLE_NANOS;
     }
 
     private FreeSpace estimateFreeSpace() {

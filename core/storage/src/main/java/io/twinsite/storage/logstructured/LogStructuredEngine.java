@@ -11,6 +11,7 @@ import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.engine.BufferedShard;
+import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 
 /** Keeps documents in segment files. RocksDB holds the persisted index and everything else, and commits each flush. */
 public final class LogStructuredEngine implements StorageEngine {
+    private static final int STORE_READ_THREAD_COUNT = 8;
     private static final byte[] SEED_KEY = new KeySpace(0, KeySpace.FINGERPRINT_SEED).getStartKey();
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -130,24 +132,29 @@ public final class LogStructuredEngine implements StorageEngine {
                 indexes,
                 loadFingerprintHasher(),
                 new Prefetcher(segments, environment.createExecutor("engine-prefetch", Prefetcher.THREAD_COUNT)),
-                new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.THREAD_COUNT)),
+                new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.SCAN_THREAD_COUNT)),
                 epochs,
                 new GarbageCollector(
                         segments, indexes, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
+        var storeThreads = environment.createExecutor("engine-store-read", STORE_READ_THREAD_COUNT);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
+            var readScope = new ReadScope();
             int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
             var backend = new SegmentBackend(
                     shardIndex,
                     shared,
                     addResource(new SegmentAppender(segments, segmentBytes)),
-                    addResource(new CacheSlots(slotCount)));
+                    addResource(new CacheSlots(slotCount)),
+                    readScope);
             shards.add(new BufferedShard(
                     shardIndex,
                     options,
                     store,
                     backend,
                     environment.createExecutor("engine-flush-" + shardIndex, 1),
-                    snapshotFiles));
+                    snapshotFiles,
+                    readScope,
+                    storeThreads));
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
         return shared.garbageCollector();

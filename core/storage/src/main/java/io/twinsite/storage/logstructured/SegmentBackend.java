@@ -12,7 +12,7 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend;
 import io.twinsite.storage.engine.FrozenChanges;
-import io.twinsite.storage.engine.PageBuilder;
+import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexUpdateQueue;
@@ -35,9 +35,16 @@ final class SegmentBackend implements DocumentBackend {
 
     private final IndexUpdateQueue updateQueue;
     private final CacheSlots cacheSlots;
+    private final DocumentLoader loader;
     private final RecordCodec codec = new RecordCodec();
 
-    SegmentBackend(int shardIndex, SharedComponents shared, SegmentAppender appender, CacheSlots cacheSlots) {
+    SegmentBackend(
+            int shardIndex,
+            SharedComponents shared,
+            SegmentAppender appender,
+            CacheSlots cacheSlots,
+            ReadScope readScope) {
+        this.loader = new DocumentLoader(shared, readScope);
         this.cacheSlots = cacheSlots;
         this.shardIndex = shardIndex;
         this.shared = shared;
@@ -84,24 +91,25 @@ final class SegmentBackend implements DocumentBackend {
             this.scanner = new DocumentScanner(
                     (position, minCount) -> getIndex().listEntries(position, minCount),
                     reader,
-                    shared.scanPrefetcher());
+                    loader,
+                    shared.segments());
         }
 
         @Override
         public @Nullable DocumentMetadata getMetadata(Key key) {
-            IndexEntry entry = findEntry(key);
+            IndexEntry entry = findReadableEntry(key, /* includesContent= */ false);
             return entry == null ? null : reader.readMetadata(key, entry);
         }
 
         @Override
         public @Nullable Document getDocument(Key key) {
-            IndexEntry entry = findEntry(key);
+            IndexEntry entry = findReadableEntry(key, /* includesContent= */ true);
             return entry == null ? null : reader.readDocument(key, entry, true);
         }
 
         @Override
         public @Nullable Document getDocumentWithoutBody(Key key) {
-            IndexEntry entry = findEntry(key);
+            IndexEntry entry = findReadableEntry(key, /* includesContent= */ true);
             return entry == null ? null : reader.readDocumentWithoutBody(key, entry);
         }
 
@@ -139,23 +147,18 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public DocumentPage scanDocuments(long position, int maxCount, int maxBytes) {
-            return scanner.scanPage(position, new PageBuilder(maxCount, maxBytes), true);
+            return scanner.scanPage(position, maxCount, maxBytes, true);
         }
 
         @Override
         public DocumentPage scanMetadata(long position, int maxCount) {
-            return scanner.scanPage(position, new PageBuilder(maxCount, Integer.MAX_VALUE), false);
+            return scanner.scanPage(position, maxCount, Integer.MAX_VALUE, false);
         }
 
         @Override
         public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
             IndexEntry entry = findEntry(key);
-            return entry != null
-                    && shared.requestPrefetcher()
-                            .prefetchRecords(
-                                    entry.metadataLocation(),
-                                    includesContent ? entry.contentLocation() : Location.NONE,
-                                    onLoaded);
+            return entry != null && loader.prefetchEntry(entry, includesContent, onLoaded);
         }
 
         @Override
@@ -167,7 +170,10 @@ final class SegmentBackend implements DocumentBackend {
         public List<StoredDocument> inspectPosition(long position) {
             return getIndex().listEntries(position, 1).stream()
                     .filter(entry -> entry.position() == position)
-                    .map(reader::inspectEntry)
+                    .map(entry -> {
+                        loader.requireEntry(entry, /* includesContent= */ true);
+                        return reader.inspectEntry(entry);
+                    })
                     .toList();
         }
 
@@ -209,6 +215,14 @@ final class SegmentBackend implements DocumentBackend {
             return appender.appendRecord(head, body);
         }
 
+        private @Nullable IndexEntry findReadableEntry(Key key, boolean includesContent) {
+            IndexEntry entry = findEntry(key);
+            if (entry != null) {
+                loader.requireEntry(entry, includesContent);
+            }
+            return entry;
+        }
+
         private @Nullable IndexEntry findEntry(Key key) {
             return getIndex().findEntry(ScanOrder.getPosition(key), computeFingerprint(key));
         }
@@ -232,12 +246,12 @@ final class SegmentBackend implements DocumentBackend {
 
         SegmentSnapshot(PartitionIndex index, DocumentReader reader) {
             indexSnapshot = index.openSnapshot();
-            scanner = new DocumentScanner(indexSnapshot, reader, shared.scanPrefetcher());
+            scanner = new DocumentScanner(indexSnapshot, reader, loader, shared.segments());
         }
 
         @Override
         public DocumentPage scanDocuments(long position, int maxCount, int maxBytes) {
-            return scanner.scanPage(position, new PageBuilder(maxCount, maxBytes), true);
+            return scanner.scanPage(position, maxCount, maxBytes, true);
         }
 
         @Override

@@ -48,8 +48,8 @@ final class SegmentCompactor implements AutoCloseable {
     }
 
     /**
-     * Leaves the sealed {@code sources}, whose live records must fit in one segment, without live records. The records of
-     * each source are written in partition order.
+     * Leaves the sealed {@code sources}, whose live records must fit in one segment, without live records. The copy is
+     * sorted by partition and scan position.
      *
      * @param workFraction the share of one CPU to use
      * @return false if the disk had no space for the copy; nothing has moved then
@@ -92,9 +92,13 @@ final class SegmentCompactor implements AutoCloseable {
         Segment output = segments.createSegment(outputBuffer);
         List<RecordMoves> moves = createMovesPerPartition();
         if (scansIndex) {
-            copyIndexedRecords(sources, output, moves);
+            collectIndexedRecords(sources, moves);
         } else {
-            sources.forEach(source -> copyLiveRecords(source, output, moves));
+            sources.forEach(source -> collectLiveRecords(source, moves));
+        }
+        for (int partition = 0; partition < moves.size(); partition++) {
+            moves.get(partition).sortByPosition();
+            copyRecords(partition, moves.get(partition), output);
         }
         boolean isEmpty = output.getAppendOffset() == 0;
         // Waiting for space would block the only thread that frees any.
@@ -115,16 +119,17 @@ final class SegmentCompactor implements AutoCloseable {
         return true;
     }
 
-    boolean startsInPartitionOrder(Segment segment) {
+    boolean startsSorted(Segment segment) {
         segment.loadPrefix(ORDER_SAMPLE_BYTES, readBuffer);
-        int previousPartition = 0;
+        long previousRank = 0;
         int offset = 0;
         while (offset <= Math.min(segment.getLastRecordOffset(), ORDER_SAMPLE_BYTES)) {
             RecordCodec.RawRecord record = readRecordIfIntact(segment, offset);
-            if (record == null || record.partition() < previousPartition) {
+            long rank = record == null ? -1 : record.partition() * ScanOrder.END + ScanOrder.getPosition(record.key());
+            if (record == null || rank < previousRank) {
                 return false;
             }
-            previousPartition = record.partition();
+            previousRank = rank;
             offset += record.sizeBytes();
         }
         return true;
@@ -145,7 +150,7 @@ final class SegmentCompactor implements AutoCloseable {
         return liveBytes < garbageBytes * INDEX_ENTRIES_PER_RECORD_READ;
     }
 
-    private void copyIndexedRecords(List<Segment> sources, Segment output, List<RecordMoves> moves) {
+    private void collectIndexedRecords(List<Segment> sources, List<RecordMoves> moves) {
         var sourceIds = new BitSet();
         for (Segment source : sources) {
             source.loadPrefix(source.getFileBytes(), readBuffer);
@@ -153,22 +158,19 @@ final class SegmentCompactor implements AutoCloseable {
         }
         for (int partition = 0; partition < indexes.size(); partition++) {
             indexes.get(partition).collectLiveRecords(sourceIds, moves.get(partition), dutyCycle::pauseIfDue);
-            copyRecords(partition, moves.get(partition), 0, output);
         }
     }
 
-    private void copyLiveRecords(Segment source, Segment output, List<RecordMoves> moves) {
+    private void collectLiveRecords(Segment source, List<RecordMoves> moves) {
         List<RecordMoves> records = listRecords(source);
-        forEachBatch(records, (partition, fromIndex, toIndex) -> {
-            RecordMoves partitionMoves = moves.get(partition);
-            int copiedCount = partitionMoves.getCount();
-            indexes.get(partition).selectLiveRecords(records.get(partition), fromIndex, toIndex, partitionMoves);
-            copyRecords(partition, partitionMoves, copiedCount, output);
-        });
+        forEachBatch(
+                records,
+                (partition, fromIndex, toIndex) -> indexes.get(partition)
+                        .selectLiveRecords(records.get(partition), fromIndex, toIndex, moves.get(partition)));
     }
 
-    private void copyRecords(int partition, RecordMoves moves, int fromIndex, Segment output) {
-        for (int index = fromIndex; index < moves.getCount(); index++) {
+    private void copyRecords(int partition, RecordMoves moves, Segment output) {
+        for (int index = 0; index < moves.getCount(); index++) {
             long location = moves.getOldLocation(index);
             long position = moves.getPosition(index);
             try {

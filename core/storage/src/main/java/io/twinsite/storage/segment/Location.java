@@ -9,6 +9,9 @@ public final class Location {
     private static final int SIZE_BITS = 21;
     private static final int SIZE_UNIT_BYTES = 1 << (OFFSET_BITS - SIZE_BITS);
 
+    /** Holds the head of a record, unless it has large attributes. */
+    private static final int HEAD_BYTES = 1 << 10;
+
     /** Exceeds the largest record. */
     public static final int MAX_SEGMENT_BYTES = 1 << OFFSET_BITS;
 
@@ -26,6 +29,16 @@ public final class Location {
 
     public static int getOffset(long location) {
         return (int) (location >>> SIZE_BITS) & (MAX_SEGMENT_BYTES - 1);
+    }
+
+    /** Returns the location of the part of a record that a read of its metadata needs. */
+    public static long limitToHead(long location) {
+        return encodeLocation(
+                getSegmentId(location), getOffset(location), Math.min(getRoundedBytes(location), HEAD_BYTES));
+    }
+
+    static int getEndOffset(long location) {
+        return getOffset(location) + getRoundedBytes(location);
     }
 
     public static int getRoundedBytes(long location) {

@@ -1,9 +1,14 @@
 package io.twinsite.storage.segment;
 
+import io.twinsite.storage.engine.ReadScope;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,6 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Loads records into the page cache on background threads, so that shard threads do not wait for the disk. */
 public final class Prefetcher {
     public static final int THREAD_COUNT = 16;
+
+    /** Scans make large reads, of which more at once would delay the write-ahead log. */
+    public static final int SCAN_THREAD_COUNT = 8;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Prefetcher.class);
     private static final int SCRATCH_BYTES = 128 << 10;
@@ -32,13 +40,15 @@ public final class Prefetcher {
      * @param wholeLocation may equal {@code headLocation}, or be {@link Location#NONE}
      */
     public boolean prefetchRecords(long headLocation, long wholeLocation, Runnable onLoaded) {
-        Runnable load = prepareLoad(headLocation, wholeLocation);
-        if (load == null) {
+        Segment headSegment = findColdHeadSegment(headLocation, wholeLocation);
+        Segment wholeSegment = findColdSegment(wholeLocation);
+        if (headSegment == null && wholeSegment == null) {
             return false;
         }
         try {
             threads.execute(() -> {
-                load.run();
+                loadRecord(headSegment, Location.limitToHead(headLocation));
+                loadRecord(wholeSegment, wholeLocation);
                 onLoaded.run();
             });
             return true;
@@ -47,38 +57,56 @@ public final class Prefetcher {
         }
     }
 
-    /** Like {@link #prefetchRecords}, but waits for the disk on this thread. */
-    public boolean loadRecords(long headLocation, long wholeLocation) {
-        Runnable load = prepareLoad(headLocation, wholeLocation);
-        if (load != null) {
-            load.run();
-        }
-        return load != null;
+    /** Returns whether {@link #prefetchRecords} has nothing to load. */
+    public boolean areResident(long headLocation, long wholeLocation) {
+        return findColdHeadSegment(headLocation, wholeLocation) == null && findColdSegment(wholeLocation) == null;
     }
 
-    private @Nullable Runnable prepareLoad(long headLocation, long wholeLocation) {
-        Segment headSegment = headLocation == wholeLocation ? null : findColdSegment(headLocation, false);
-        Segment wholeSegment = wholeLocation == Location.NONE ? null : findColdSegment(wholeLocation, true);
-        if (headSegment == null && wholeSegment == null) {
+    /** Calls {@code planner} in the background, and then makes its reads on all threads. */
+    public CompletableFuture<Void> executePlan(Supplier<ReadPlan> planner) {
+        return ReadScope.submitRead(threads, planner, new ReadPlan(new long[0], 0))
+                .thenCompose(plan -> {
+                    var nextReadIndex = new AtomicInteger();
+                    return CompletableFuture.allOf(Stream.generate(
+                                    () -> ReadScope.submitRead(threads, () -> executeReads(plan, nextReadIndex), 0))
+                            .limit(Math.min(SCAN_THREAD_COUNT, plan.getReadCount()))
+                            .toArray(CompletableFuture<?>[]::new));
+                });
+    }
+
+    /** Returns the number of reads that this thread took. */
+    private int executeReads(ReadPlan plan, AtomicInteger nextReadIndex) {
+        int readCount = 0;
+        for (int index = nextReadIndex.getAndIncrement();
+                index < plan.getReadCount();
+                index = nextReadIndex.getAndIncrement()) {
+            plan.executeRead(index, segments);
+            readCount++;
+        }
+        return readCount;
+    }
+
+    private @Nullable Segment findColdHeadSegment(long headLocation, long wholeLocation) {
+        return headLocation == wholeLocation ? null : findColdSegment(Location.limitToHead(headLocation));
+    }
+
+    private @Nullable Segment findColdSegment(long location) {
+        if (location == Location.NONE) {
             return null;
         }
-        return () -> {
-            loadRecord(headSegment, headLocation, false);
-            loadRecord(wholeSegment, wholeLocation, true);
-        };
-    }
-
-    private @Nullable Segment findColdSegment(long location, boolean includesBody) {
         Segment segment = segments.getSegment(location);
-        return segment.isResident(location, includesBody) ? null : segment;
+        return segment.isResident(Location.getOffset(location), Location.getEndOffset(location)) ? null : segment;
     }
 
-    private static void loadRecord(@Nullable Segment segment, long location, boolean includesBody) {
-        if (segment == null) {
-            return;
+    private static void loadRecord(@Nullable Segment segment, long location) {
+        if (segment != null) {
+            loadRange(segment, Location.getOffset(location), Location.getEndOffset(location));
         }
+    }
+
+    static void loadRange(Segment segment, int fromOffset, int toOffset) {
         try {
-            segment.loadRecord(location, includesBody, SCRATCH.get());
+            segment.loadRecords(fromOffset, toOffset, SCRATCH.get());
         } catch (IOException exception) {
             // The segment may have been deleted. The read that follows reports any other failure.
             LOGGER.debug("Prefetch failed: segmentId={}", segment.getId(), exception);

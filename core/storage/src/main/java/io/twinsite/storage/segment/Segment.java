@@ -23,9 +23,6 @@ public final class Segment {
     private static final int PAUSE_PER_STEP_TIME = 8;
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    /** Holds the head of a record, unless it has large attributes. */
-    private static final int COLD_HEAD_BYTES = 1 << 10;
-
     private final int id;
     private final String fileName;
     private final SegmentDisk disk;
@@ -33,6 +30,7 @@ public final class Segment {
     private final boolean bindsRecords;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicInteger lastRecordOffset = new AtomicInteger();
+    private final AtomicInteger smallReadCount = new AtomicInteger();
     private volatile MemorySegment data;
     private volatile @Nullable SegmentMapping mapping;
     private volatile long fileBytes;
@@ -200,16 +198,25 @@ public final class Segment {
         mapping = newMapping;
     }
 
-    /** Asks the kernel whether the record, or only its head, is in memory. */
-    boolean isResident(long location, boolean includesBody) {
-        SegmentMapping current = mapping;
-        return current == null
-                || current.isResident(Location.getOffset(location), getEndOffset(location, includesBody));
+    /** Counts a disk read from which a scan got few records. */
+    void countSmallRead() {
+        smallReadCount.incrementAndGet();
     }
 
-    /** Loads the record with a system call, because a page fault that waits delays every JVM safepoint. */
-    void loadRecord(long location, boolean includesBody, ByteBuffer scratch) throws IOException {
-        loadRange(Location.getOffset(location), getEndOffset(location, includesBody), scratch);
+    /** Returns the number of small reads since the previous call. */
+    public int takeSmallReadCount() {
+        return smallReadCount.getAndSet(0);
+    }
+
+    /** Asks the kernel whether the range is in memory. */
+    boolean isResident(int fromOffset, int toOffset) {
+        SegmentMapping current = mapping;
+        return current == null || current.isResident(fromOffset, Math.min(fileBytes, toOffset));
+    }
+
+    /** Loads the records with a system call, because a page fault that waits delays every JVM safepoint. */
+    void loadRecords(int fromOffset, int toOffset, ByteBuffer scratch) throws IOException {
+        loadRange(fromOffset, Math.min(fileBytes, toOffset), scratch);
     }
 
     /**
@@ -222,6 +229,10 @@ public final class Segment {
         if (length > source.byteSize() - offset
                 || (hasReadFailed && !tryLoadRange(offset, (long) offset + length, scratch))) {
             throw reportDamage(offset);
+        }
+        SegmentMapping current = mapping;
+        if (current != null) {
+            current.recordAccess(offset, (long) offset + length);
         }
         try {
             MemorySegment.copy(source, JAVA_BYTE, offset, target, 0, length);
@@ -301,11 +312,6 @@ public final class Segment {
         if (current != null) {
             current.loadRange(fromOffset, toOffset, scratch);
         }
-    }
-
-    private long getEndOffset(long location, boolean includesBody) {
-        long sizeBytes = Math.min(Location.getRoundedBytes(location), includesBody ? Long.MAX_VALUE : COLD_HEAD_BYTES);
-        return Math.min(fileBytes, Location.getOffset(location) + sizeBytes);
     }
 
     private StorageException createFailure(String operation, IOException cause) {

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -73,7 +74,7 @@ class LogStructuredEngineTest extends EngineContract {
     }
 
     @Test
-    void rewritesOldSegmentInPartitionOrder() throws IOException {
+    void rewritesOldSegmentInPartitionAndScanOrder() throws IOException {
         var documents = IntStream.range(0, 6)
                 .mapToObj(index -> createDocument(Key.of("item-" + index), 1, 20))
                 .toList();
@@ -87,7 +88,12 @@ class LogStructuredEngineTest extends EngineContract {
         restartEngine();
 
         assertThat(Files.readString(unsortedFile.resolveSibling("000002.segment"), ISO_8859_1))
-                .containsSubsequence("item-0", "item-2", "item-4", "item-1", "item-3", "item-5");
+                .containsSubsequence(IntStream.range(0, documents.size())
+                        .boxed()
+                        .sorted(Comparator.comparing((Integer index) -> index % 2)
+                                .thenComparing(index -> documents.get(index).key(), ScanOrder.KEY_COMPARATOR))
+                        .map(index -> "item-" + index)
+                        .toList());
         for (int index = 0; index < documents.size(); index++) {
             assertThat(getAlternatingTable(index)
                             .getDocument(documents.get(index).key()))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.model.Key;
 import io.twinsite.storage.engine.FrozenChanges;
+import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
@@ -38,7 +39,7 @@ class SegmentBackendTest {
                     segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), Hashing.komihash5_0(), prefetcher, prefetcher, epochs, collector);
-            var backend = new SegmentBackend(0, shared, appender, cacheSlots);
+            var backend = new SegmentBackend(0, shared, appender, cacheSlots, new ReadScope());
             var store = new MemoryKeyValueStore();
             var documents = backend.openDocuments(0, store, new UnflushedBytes());
             var flush = new ArrayList<FrozenChanges>();

@@ -1,0 +1,241 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static io.twinsite.model.Site.WEST;
+import static io.twinsite.simulation.ScenarioCluster.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.PartitionQueries;
+import io.twinsite.partition.api.PartitionStatus;
+import io.twinsite.partition.api.RecoveryState;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.NodeDisks;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.storage.PendingLoads;
+import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.engine.ReadScope;
+import io.twinsite.storage.memory.MemoryEnvironment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs each kind of bulk work with empty page caches. A test fails with the stack of any read that blocks a shard. */
+class ColdReadTest {
+    private static final int DOCUMENT_COUNT = 400;
+    private static final Duration TOMBSTONE_RETENTION = Duration.ofSeconds(60);
+    private static final int CHANGE_FEED_BYTES = 1 << 10;
+
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS
+            .withRetentions(TOMBSTONE_RETENTION, null)
+            .withMemoryBudgets(StoreSettings.DEFAULTS.maxPendingBytes(), CHANGE_FEED_BYTES));
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+
+    @AfterEach
+    void assertOnlyBackgroundReads() throws Throwable {
+        List<Throwable> blockingReads = takeBlockingReads();
+        if (!blockingReads.isEmpty()) {
+            throw blockingReads.getFirst();
+        }
+        assertThat(listEnvironments())
+                .anyMatch(environment -> environment.getBackgroundReads().getCount() > 0);
+    }
+
+    @Test
+    void replaysConflictingBacklogs() {
+        Runnable healLink = createConflictingBacklogs();
+
+        evictPages();
+        healLink.run();
+
+        waitUntilTotal(EAST, PartitionStatus::checkpoint, sumStatuses(WEST, PartitionStatus::lastSequence));
+        waitUntilTotal(WEST, PartitionStatus::conflictCount, DOCUMENT_COUNT);
+    }
+
+    @Test
+    void appliesFragmentedBatch() {
+        putDocuments(EAST);
+        Runnable healLink = scenario.cutLink();
+        byte[] body = new byte[100 << 10];
+        cluster.getScheduler().getRandom().nextBytes(body);
+        scenario.executeRequest(EAST, new Request.Write(createKey(0), new Update.Put(0, body), Condition.NONE));
+
+        evictPages();
+        healLink.run();
+
+        waitUntilTotal(WEST, PartitionStatus::checkpoint, sumStatuses(EAST, PartitionStatus::lastSequence));
+    }
+
+    @Test
+    void sendsSnapshotsToEmptyNode() {
+        putDocuments(EAST);
+        SimulatedNode node = cluster.getNodes(EAST).getFirst();
+        node.cutPower();
+        node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
+
+        evictPages();
+        node.startProcess();
+
+        scenario.waitUntil(() -> DOCUMENT_COUNT
+                == listGroups(EAST)
+                        .flatMap(group -> cluster.listReplicas(group).stream())
+                        .filter(replica -> replica.node() == node)
+                        .mapToLong(replica -> getStatus(replica).documentCount())
+                        .sum());
+    }
+
+    @Test
+    void rebuildsSite() {
+        putDocuments(EAST);
+
+        evictPages();
+        listLeaders(WEST)
+                .forEach(leader -> leader.process()
+                        .deliverInput(
+                                leader.group().partition(),
+                                _ -> assertThat(leader.partition()
+                                                .getOutboundStream()
+                                                .startRebuild(() -> {}))
+                                        .isTrue()));
+
+        scenario.waitUntil(() -> sumStatuses(WEST, PartitionStatus::checkpoint) > 2 * DOCUMENT_COUNT
+                && listLeaders(WEST).allMatch(leader -> getStatus(leader).recoveryState() == RecoveryState.NONE));
+    }
+
+    @Test
+    void purgesConflicts() {
+        createConflicts();
+
+        evictPages();
+        listLeaders(WEST)
+                .forEach(leader -> leader.process()
+                        .deliverInput(
+                                leader.group().partition(),
+                                _ -> leader.partition().purgeConflicts(ConflictFilter.ALL, _ -> {})));
+
+        waitUntilTotal(WEST, PartitionStatus::conflictCount, 0);
+    }
+
+    @Test
+    void answersQueries() {
+        createConflicts();
+        Replica leader = listLeaders(WEST).findFirst().orElseThrow();
+        var conflict = leader.partition()
+                .getQueries()
+                .listConflicts(ConflictFilter.ALL, null, 1)
+                .items()
+                .getFirst()
+                .conflict();
+        int documentCount = (int) getStatus(leader).documentCount();
+
+        assertThat(queryCold(leader, queries -> queries.listConflicts(ConflictFilter.ALL, null, DOCUMENT_COUNT))
+                        .items())
+                .hasSize(documentCount);
+        assertThat(queryCold(leader, queries -> queries.scanDocuments(ScanOrder.START, DOCUMENT_COUNT))
+                        .documents())
+                .isNotEmpty();
+        assertThat(queryCold(leader, queries -> queries.readChanges(ChangeCursor.START, DOCUMENT_COUNT))
+                        .changes())
+                .isNotEmpty();
+        Verdict verdict =
+                queryCold(leader, queries -> queries.findLocalVerdict(conflict.key(), conflict.winnerVersion()));
+        assertThat(verdict).isEqualTo(Verdict.PENDING);
+    }
+
+    /** Shows that {@code query} needs the disk and that this is detected, and then runs it without blocking. */
+    private <T> T queryCold(Replica leader, Function<PartitionQueries, T> query) {
+        PartitionQueries queries = leader.partition().getQueries();
+        evictPages();
+        assertThat(takeBlockingReads()).isEmpty();
+        var _ = query.apply(queries);
+        assertThat(takeBlockingReads()).isNotEmpty();
+
+        evictPages();
+        var loads = new PendingLoads();
+        var result = new AtomicReference<T>();
+        scenario.waitUntil(() -> {
+            leader.process()
+                    .deliverInput(
+                            leader.group().partition(),
+                            shard -> result.set(
+                                    loads.tryRead(shard.getStoreContext().getStorage(), () -> query.apply(queries))));
+            return result.get() != null;
+        });
+        return result.get();
+    }
+
+    private void createConflicts() {
+        createConflictingBacklogs().run();
+        waitUntilTotal(WEST, PartitionStatus::conflictCount, DOCUMENT_COUNT);
+    }
+
+    /** Returns the action that heals the link. */
+    private Runnable createConflictingBacklogs() {
+        Runnable healLink = scenario.cutLink();
+        putDocuments(EAST);
+        putDocuments(WEST);
+        return healLink;
+    }
+
+    private void putDocuments(Site site) {
+        IntStream.range(0, DOCUMENT_COUNT).forEach(index -> scenario.putDocument(site, index));
+    }
+
+    // As in the kernel's cache, no page is evicted within seconds of its last use.
+    private void evictPages() {
+        cluster.getScheduler().runFor(ReadScope.LOAD_RETENTION.multipliedBy(2));
+        listEnvironments().forEach(MemoryEnvironment::evictPages);
+    }
+
+    private List<Throwable> takeBlockingReads() {
+        return listEnvironments()
+                .flatMap(environment -> environment.takeBlockingReads().stream())
+                .toList();
+    }
+
+    private void waitUntilTotal(Site site, ToLongFunction<PartitionStatus> field, long expectedTotal) {
+        scenario.waitUntil(() -> sumStatuses(site, field) == expectedTotal);
+    }
+
+    private long sumStatuses(Site site, ToLongFunction<PartitionStatus> field) {
+        return listLeaders(site).map(ColdReadTest::getStatus).mapToLong(field).sum();
+    }
+
+    private Stream<MemoryEnvironment> listEnvironments() {
+        return cluster.getNodes().stream()
+                .map(SimulatedNode::getProcess)
+                .filter(Objects::nonNull)
+                .map(process -> process.getEngineEnvironment());
+    }
+
+    private Stream<Replica> listLeaders(Site site) {
+        return listGroups(site).map(group -> cluster.findLeader(group).orElseThrow());
+    }
+
+    private Stream<GroupId> listGroups(Site site) {
+        return cluster.getGroups().stream().filter(group -> group.site() == site);
+    }
+
+    private static PartitionStatus getStatus(Replica replica) {
+        return replica.partition().getQueries().getStatus();
+    }
+}
