@@ -59,7 +59,7 @@ final class Peer {
         this.nodeId = nodeId;
         this.shard = shard;
         this.listener = listener;
-        this.shardCount = shard.shardId.count();
+        this.shardCount = shard.host.getShardCount(nodeId);
         this.links = openOverlappingLinks();
         this.currentWindow = new PeerWindow(shard.settings.peerWindowBytes());
         this.catchUpWindow = new PeerWindow(shard.settings.peerWindowBytes() / 2);
@@ -125,11 +125,7 @@ final class Peer {
     /** Updates the link to {@code senderShard}, and returns whether the frame's envelopes may be delivered. */
     boolean receiveHeader(ShardId senderShard, FrameHeader header) {
         isHeartbeatEnabled = true;
-        if (senderShard.count() != shardCount) {
-            allLinks.forEach(link -> link.resetLink(0));
-            shardCount = senderShard.count();
-            links = openOverlappingLinks();
-        }
+        updateShardCount(senderShard.count());
         ShardLink link = openLink(senderShard.index());
         if (header.senderNonce() != link.getBootNonce()) {
             link.resetLink(header.senderNonce());
@@ -149,6 +145,8 @@ final class Peer {
 
     void tick() {
         long nowMillis = shard.getNowMillis();
+        // A node that has never heard from this shard sends it no Raft frame.
+        updateShardCount(shard.host.getShardCount(nodeId));
         for (ShardLink link : links) {
             link.checkTimeout();
         }
@@ -167,6 +165,15 @@ final class Peer {
         catchUpWindow.resumeWaiters();
         for (ShardLink link : links) {
             link.flush(isHeartbeatEnabled);
+        }
+    }
+
+    private void updateShardCount(int newShardCount) {
+        if (newShardCount != shardCount) {
+            allLinks.forEach(link -> link.resetLink(0));
+            shardCount = newShardCount;
+            links = openOverlappingLinks();
+            onRestarted();
         }
     }
 

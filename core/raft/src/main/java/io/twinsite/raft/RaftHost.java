@@ -51,4 +51,9 @@ public interface RaftHost {
     default boolean canImportSnapshot(int groupId) {
         return true;
     }
+
+    /** Returns the last known shard count of another node. */
+    default int getShardCount(int nodeId) {
+        return 1;
+    }
 }

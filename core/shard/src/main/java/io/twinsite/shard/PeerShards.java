@@ -38,7 +38,7 @@ public final class PeerShards {
         shardCountsByNode.put(node, shardCount);
     }
 
-    private int getShardCount(NodeId node) {
+    int getShardCount(NodeId node) {
         return shardCountsByNode.getOrDefault(node, localShard.count());
     }
 }

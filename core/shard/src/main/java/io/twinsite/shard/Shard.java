@@ -361,6 +361,11 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public int getShardCount(int nodeId) {
+            return peerShards.getShardCount(new NodeId(settings.self().site(), nodeId));
+        }
+
+        @Override
         public boolean isDamage(RuntimeException failure) {
             return failure instanceof CorruptionException;
         }

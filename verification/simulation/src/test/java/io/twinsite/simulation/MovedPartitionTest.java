@@ -32,7 +32,7 @@ class MovedPartitionTest {
     @ValueSource(booleans = {false, true})
     void emptyInitialMembersStartNoSecondHistory(boolean areHoldersStopped) {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
-        movePartition();
+        movePartition(cluster, GROUP);
         long historyId = getLeader().getRaftStatus().historyId();
         if (areHoldersStopped) {
             holders.forEach(SimulatedNode::killProcess);
@@ -53,16 +53,29 @@ class MovedPartitionTest {
         assertThat(getLeader().getRaftStatus().historyId()).isEqualTo(historyId);
     }
 
-    private void movePartition() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void movesPartitionToNewPeersWithOtherShardCounts(long seed) {
+        var seededScheduler = new Scheduler(seed);
+        var mixedCluster = new SimulatedCluster(
+                seededScheduler,
+                ClusterSettings.drawSettings(seededScheduler, 6).withShardCounts(List.of(1, 2)));
+        mixedCluster.getNodes().forEach(SimulatedNode::startProcess);
+
+        movePartition(mixedCluster, new GroupId(Site.EAST, 1));
+    }
+
+    private static void movePartition(SimulatedCluster cluster, GroupId group) {
         for (int step = 0; step < 200; step++) {
-            cluster.findLeader(GROUP)
+            cluster.findLeader(group)
                     .ifPresent(leader -> leader.process()
                             .deliverInput(
-                                    GROUP.partition(),
-                                    shard -> shard.getRaft().advanceMembership(GROUP.partition(), TARGET)));
-            scheduler.runFor(STEP);
+                                    group.partition(),
+                                    shard -> shard.getRaft().advanceMembership(group.partition(), TARGET)));
+            cluster.getScheduler().runFor(STEP);
         }
-        assertThat(getLeader().getRaftStatus().membership()).isEqualTo(TARGET);
+        assertThat(cluster.findLeader(group).orElseThrow().getRaftStatus().membership())
+                .isEqualTo(TARGET);
     }
 
     private Replica getLeader() {

@@ -59,6 +59,21 @@ public record ClusterSettings(
                         : CompressionSettings.DEFAULTS);
     }
 
+    public ClusterSettings withShardCounts(List<Integer> newShardCounts) {
+        return new ClusterSettings(
+                nodesPerSite,
+                partitionCount,
+                newShardCounts,
+                wallClockResolution,
+                wal,
+                engine,
+                engineSegmentBytes,
+                raft,
+                store,
+                replicator,
+                compression);
+    }
+
     public boolean mayDiscardBodies() {
         return store.backlogBudgetBytes() < StoreSettings.DEFAULTS.backlogBudgetBytes();
     }
