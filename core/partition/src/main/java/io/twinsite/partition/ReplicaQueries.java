@@ -114,7 +114,8 @@ final class ReplicaQueries implements PartitionQueries {
             // An unfinished snapshot import may hold documents without their dictionaries.
             return new ScanPage(List.of(), ScanOrder.END);
         }
-        var page = state.getStorage().getDocuments().scanDocuments(position, clampLimit(limit), MAX_SCAN_BYTES);
+        var table = state.getStorage().getDocuments();
+var page = state.getLostDocuments().readPage(clampLimit(limit), /* awaitsPossibleCopy= */ false, count -> table.scanDocuments(position, count, MAX_SCAN_BYTES));
         var documents = new ArrayList<Document>();
         long decodedBytes = 0;
         for (var document : page.documents()) {
@@ -128,7 +129,7 @@ final class ReplicaQueries implements PartitionQueries {
             documents.add(new Document(document.key(), document.metadata(), content));
             decodedBytes += content.getSizeBytes();
         }
-        return new ScanPage(documents, page.nextPosition());
+        return new ScanPage(documents, page.nextPosition(), page.lostRecords());
     }
 
     @Override

@@ -14,10 +14,10 @@ public record ChangeJson(
         VersionJson version,
         @DecimalString long cas,
         boolean coalesced) {
-    /** An {@code IMPORT} changed only local attributes. */
+    /** An {@code IMPORT} changed only local attributes. A {@code LOST} line has no version or CAS, and may have no key. */
     public enum Kind {
         PUT,
         DELETE,
-        IMPORT
+        IMPORT, LOST
     }
 }

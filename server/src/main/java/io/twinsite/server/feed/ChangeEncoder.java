@@ -1,5 +1,6 @@
 package io.twinsite.server.feed;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -36,8 +37,19 @@ final class ChangeEncoder {
         }
     }
 
-    private void writeObject(JsonGenerator generator, int partition, ChangeCursor cursor, Change change)
-            throws IOException {
+    /** Writes the line that names a document whose metadata is lost. */
+    void writeLoss(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key) {
+        try {
+            startObject(generator, partition, cursor, key);
+            generator.writeFieldName(KIND);
+            generator.writeString("lost");
+            generator.writeEndObject();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key) throws IOException {
         generator.writeStartObject();
         generator.writeFieldName(PARTITION);
         generator.writeNumber(partition);
@@ -45,7 +57,15 @@ final class ChangeEncoder {
         FeedRequest.appendCursor(text, partition, cursor);
         flushText(generator);
         generator.writeFieldName(KEY);
-        writeKey(generator, change.key());
+        if (key == null) {
+            generator.writeNull();
+        } else {
+            writeKey(generator, key);
+        }
+    }
+
+    private void writeObject(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) throws IOException {
+        startObject(generator, partition, cursor, change.key());
         generator.writeFieldName(KIND);
         generator.writeString(getKindName(change.kind()));
         generator.writeFieldName(VERSION);

@@ -146,6 +146,13 @@ final class FeedSession {
 
     // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
     private void writePage(LineStream stream, int partition, ChangePage page) {
+        page.lostRecords().forEach(lost -> {
+            // Only the page's last line may advance the cursor.
+            boolean isLastLine = page.changes().isEmpty() && page.lostRecords().size() == 1;
+            ChangeCursor cursor = isLastLine ? page.nextCursor() : cursors.getOrDefault(partition, ChangeCursor.START);
+            encoder.writeLoss(stream.getGenerator(), partition, cursor, lost.key());
+            stream.endLine();
+        });
         List<Change> changes = page.changes();
         int lastIndex = changes.size() - 1;
         while (lastIndex >= 0 && !isRequested(changes.get(lastIndex))) {

@@ -1,5 +1,7 @@
 package io.twinsite.server.verify;
 
+import io.twinsite.partition.api.LostRecord;
+import java.util.Set;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.ProblemCode;
@@ -58,6 +60,11 @@ final class PartitionVerifier {
                                 .toList(),
                         MAX_POSTPONED_SUSPECTS);
             }
+            for (int index = 0; index < nodes.size(); index++) {
+                for (LostRecord lost : digests.get(index).lostRecords()) {
+                    progress.recordLoss(nodes.get(index).site(), partition, lost);
+                }
+            }
             RangeDigest range = digests.getFirst();
             Blocking.sleepFor(progress.recordRange(range.end() - start, range.keyCount()));
             start = range.end();
@@ -95,9 +102,10 @@ final class PartitionVerifier {
         Map<KeyDigest, Long> replicaCounts = digests.stream()
                 .flatMap(digest -> digest.listedKeys().stream())
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-        return replicaCounts.entrySet().stream()
+        Set<Long> lostPositions = digests.stream().flatMap(digest -> digest.lostRecords().stream()).map(LostRecord::position).collect(Collectors.toSet());
+return replicaCounts.entrySet().stream()
                 .filter(entry -> entry.getValue() < digests.size())
-                .map(entry -> entry.getKey().key())
+                .map(entry -> entry.getKey().key()).filter(key -> !lostPositions.contains(ScanOrder.getPosition(key)))
                 .distinct()
                 .sorted()
                 .toList();

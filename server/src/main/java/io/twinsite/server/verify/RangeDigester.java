@@ -1,5 +1,6 @@
 package io.twinsite.server.verify;
 
+import io.twinsite.partition.api.LostRecord;
 import io.twinsite.model.Document;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.server.gateway.Deadline;
@@ -21,7 +22,8 @@ final class RangeDigester {
     private final RangeQuery query;
     private final long[] bucketDigests = new long[ReplicaAccess.BUCKET_COUNT];
     private final List<KeyDigest> listedKeys = new ArrayList<>();
-    private int keyCount;
+    private final List<LostRecord> lostRecords = new ArrayList<>();
+private int keyCount;
     private long byteCount;
 
     RangeDigester(RangeQuery query) {
@@ -42,7 +44,8 @@ final class RangeDigester {
                 addDocument(document);
                 previousPosition = position;
             }
-            pageStart = Math.min(page.nextPosition(), query.end());
+            page.lostRecords().stream().filter(lost -> lost.position() < query.end()).forEach(lostRecords::add);
+pageStart = Math.min(page.nextPosition(), query.end());
         } while (pageStart < query.end() && !deadline.hasExpired());
         return createDigest(pageStart, pageStart < query.end());
     }
@@ -64,6 +67,6 @@ final class RangeDigester {
     }
 
     private RangeDigest createDigest(long end, boolean suspended) {
-        return new RangeDigest(end, keyCount, bucketDigests, listedKeys, byteCount, suspended);
+        return new RangeDigest(end, keyCount, bucketDigests, listedKeys, byteCount, suspended, lostRecords);
     }
 }

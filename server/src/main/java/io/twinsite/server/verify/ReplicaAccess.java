@@ -1,5 +1,7 @@
 package io.twinsite.server.verify;
 
+import io.twinsite.partition.api.LostRecord;
+import java.util.Objects;
 import io.twinsite.model.Key;
 import io.twinsite.shard.NodeId;
 import java.util.Arrays;
@@ -35,6 +37,7 @@ interface ReplicaAccess {
      * @param bucketDigests the sum of the key digests in each bucket
      * @param suspended whether the call's time ended before the range did. Nodes before 0.2.0 never set it; they ignore
      *     it and take {@code end} as the end of the range, which is correct too
+     * @param lostRecords the documents that the digests omit; absent from the answers of nodes before 0.2.0
      */
     record RangeDigest(
             long end,
@@ -42,9 +45,12 @@ interface ReplicaAccess {
             long[] bucketDigests,
             List<KeyDigest> listedKeys,
             long byteCount,
-            boolean suspended) {
+            boolean suspended, List<LostRecord> lostRecords) {
+
+public RangeDigest { lostRecords = Objects.requireNonNullElse(lostRecords, List.of()); }
+
         RangeDigest(long end, int keyCount, long[] bucketDigests, List<KeyDigest> listedKeys) {
-            this(end, keyCount, bucketDigests, listedKeys, 0, false);
+            this(end, keyCount, bucketDigests, listedKeys, 0, false, List.of());
         }
 
         RangeDigest appendDigest(RangeDigest next) {
@@ -53,7 +59,7 @@ interface ReplicaAccess {
             List<KeyDigest> keys =
                     Stream.concat(listedKeys.stream(), next.listedKeys.stream()).toList();
             return new RangeDigest(
-                    next.end, keyCount + next.keyCount, sums, keys, byteCount + next.byteCount, next.suspended);
+                    next.end, keyCount + next.keyCount, sums, keys, byteCount + next.byteCount, next.suspended, Stream.concat(lostRecords.stream(), next.lostRecords.stream()).toList());
         }
     }
 

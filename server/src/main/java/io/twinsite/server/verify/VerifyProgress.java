@@ -1,5 +1,7 @@
 package io.twinsite.server.verify;
 
+import io.twinsite.partition.api.LostRecord;
+import io.twinsite.model.Site;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
@@ -25,6 +27,7 @@ final class VerifyProgress {
     private long scannedPositionCount;
     private long keyCount;
     private long differenceCount;
+private boolean hasFailed;
 
     VerifyProgress(int partitionCount, int keysPerSecond) {
         this.partitionCount = partitionCount;
@@ -58,13 +61,23 @@ final class VerifyProgress {
 
     /** Records why the verification is incomplete. */
     synchronized void recordFailure(String note) {
-        if (notes.size() < MAX_NOTE_COUNT) {
-            notes.add(note);
-        }
+        hasFailed = true;
+        addNote(note);
+    }
+
+    /** Records a document that cannot be compared. The verification continues, but cannot end as identical. */
+    synchronized void recordLoss(Site site, int partition, LostRecord lost) {
+        addNote("a document at %s is lost: partition=%d, %s".formatted(site.getName(), partition, lost.key() == null ? "position=" + lost.position() : "key=" + lost.key()));
     }
 
     synchronized boolean hasFailed() {
-        return !notes.isEmpty();
+        return hasFailed;
+    }
+
+    private void addNote(String note) {
+        if (notes.size() < MAX_NOTE_COUNT) {
+            notes.add(note);
+        }
     }
 
     synchronized VerifyReport createFinalReport() {
@@ -72,7 +85,7 @@ final class VerifyProgress {
             return createReport(VerifyReport.State.DIFFERENT, 0L);
         }
         return createReport(
-                verifiedPartitionCount == partitionCount ? VerifyReport.State.IDENTICAL : VerifyReport.State.INCOMPLETE,
+                verifiedPartitionCount == partitionCount && notes.isEmpty() ? VerifyReport.State.IDENTICAL : VerifyReport.State.INCOMPLETE,
                 0L);
     }
 

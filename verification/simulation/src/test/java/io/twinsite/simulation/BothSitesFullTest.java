@@ -1,5 +1,8 @@
 package io.twinsite.simulation;
 
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.api.Request;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -47,8 +50,30 @@ class BothSitesFullTest {
                 .isInstanceOf(Response.Found.class);
     }
 
-    /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. */
+    @Test
+    void deletesAtOneSiteResumeSitesThatAreBothBelowHalfOfReserve() {
+        var healLink = fillBothSites(Integer.MAX_VALUE, SimulatedVolume.RESERVE.reserveBytes() / 2 - 1);
+        healLink.run();
+        scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(scenario.getDocument(EAST, WEST.getId() + 2 * (nextKeyIndex - 2))).isInstanceOf(Response.Failure.class);
+
+        for (int index = EAST.getId(); scenario.getDocument(EAST, index) instanceof Response.Found; index += 2) {
+            var delete = new Request.Write(ScenarioCluster.createKey(index), new Update.Delete(), Condition.NONE);
+            assertThat(scenario.executeRequest(EAST, delete)).isInstanceOf(Response.Written.class);
+        }
+
+        scenario.waitUntilQuiescent();
+    }
+
     private void fillAndDrainBothSites(int keyCount) {
+        fillBothSites(keyCount, SimulatedVolume.RESERVE.reserveBytes() - 1).run();
+
+        scenario.waitUntilQuiescent();
+        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
+    }
+
+    /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. Leaves {@code freeBytes} on each node, and returns the action that heals the link. */
+    private Runnable fillBothSites(int keyCount, long freeBytes) {
         long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
         cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(3 * reserveBytes));
         for (var group : cluster.getGroups()) {
@@ -64,14 +89,11 @@ class BothSitesFullTest {
                     scenario.putDocument(site, nextKeyIndex++ % keyCount * 2 + site.getId()), ErrorCode.DISK_FULL));
         }
         scheduler.runFor(Duration.ofSeconds(30));
-        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(reserveBytes - 1));
+        cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(freeBytes));
         scheduler.runFor(Duration.ofSeconds(5));
         assertThat(Site.values()).allMatch(site -> hasError(scenario.putDocument(site, 0), ErrorCode.DISK_FULL));
 
-        healLink.run();
-
-        scenario.waitUntilQuiescent();
-        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
+        return healLink;
     }
 
     /** Scales a follower's window and a snapshot's chunks down to the simulated reserve, which the defaults exceed. */

@@ -1,5 +1,10 @@
 package io.twinsite.simulation;
 
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.ScanPage;
+import io.twinsite.model.Document;
+import java.util.ArrayList;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -238,6 +243,33 @@ class RecordRepairTest {
                 .containsExactly(NEW_BODY);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void scansPassLostDocumentAndNameIt(String target) {
+        IntStream.range(0, 40).forEach(index -> scenario.putDocument(EAST, index));
+        restartEast();
+        var expectedKeys = getLeader().listDocuments().stream().map(Document::key).toList();
+        scenario.cutLink();
+        loseDocument(target);
+        var queries = getLeader().getQueries();
+        var scannedKeys = new ArrayList<Key>();
+        var feedKeys = new ArrayList<Key>();
+
+        for (var page = new ScanPage(List.of(), ScanOrder.START); page.nextPosition() != ScanOrder.END; ) {
+            page = queries.scanDocuments(page.nextPosition(), 100);
+            page.documents().forEach(document -> scannedKeys.add(document.key()));
+            page.lostRecords().forEach(lost -> scannedKeys.add(lost.key()));
+        }
+        for (var page = new ChangePage(List.of(), ChangeCursor.START, true); page.hasMore(); ) {
+            page = queries.readChanges(page.nextCursor(), 100);
+            page.changes().forEach(change -> feedKeys.add(change.key()));
+            page.lostRecords().forEach(lost -> feedKeys.add(lost.key()));
+        }
+
+        assertThat(scannedKeys).isEqualTo(expectedKeys);
+        assertThat(feedKeys).isEqualTo(expectedKeys);
+    }
+
     @Test
     void appliesReplicatedWriteAfterRepairOfMetadata() {
         flipBits(List.of(getLeader().node()), KEY_TEXT);
@@ -296,6 +328,11 @@ class RecordRepairTest {
         eastNodes.forEach(SimulatedNode::cutPower);
         eastNodes.forEach(SimulatedNode::startProcess);
         scheduler.runFor(SETTLING_DURATION);
+    }
+
+    private void loseDocument(String target) {
+        flipBits(eastNodes, target);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
     }
 
     private static void flipBits(List<SimulatedNode> nodes, String target) {

@@ -1,5 +1,6 @@
 package io.twinsite.partition.feed;
 
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.EncodedDocument;
@@ -22,15 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeed {
     private final ChangeRing ring;
     private final DocumentTable documents;
+private final LostDocuments lostDocuments;
     private final AtomicLong publishedSequence = new AtomicLong();
     private final LongSupplier sequenceView = publishedSequence::getAcquire;
     private long lastOffset = ChangeRing.NO_RECORD;
     private long lastSequence;
     private long removedSequence;
 
-    public ChangeFeed(ChangeRing ring, DocumentTable documents) {
+    public ChangeFeed(ChangeRing ring, DocumentTable documents, LostDocuments lostDocuments) {
         this.ring = ring;
         this.documents = documents;
+this.lostDocuments = lostDocuments;
     }
 
     /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. */
@@ -98,7 +101,7 @@ public final class ChangeFeed {
                 page.nextCursor().withStreamId(streamId),
                 page.hasMore(),
                 page.omitsDeletes(),
-                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()));
+                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()), page.lostRecords());
     }
 
     /** Returns whether a retained change shows that {@code key} had {@code version}. */
@@ -164,7 +167,7 @@ public final class ChangeFeed {
 
     // A document that changed after scanEndSequence is skipped here and delivered when the feed resumes there.
     private ChangePage scanDocuments(ChangeCursor cursor, int limit) {
-        var page = documents.scanMetadata(parseScanPosition(cursor), limit);
+        var page = lostDocuments.readPage(limit, /* awaitsPossibleCopy= */ true, count -> documents.scanMetadata(parseScanPosition(cursor), count));
         var changes = new ArrayList<Change>();
         for (var document : page.documents()) {
             var metadata = document.metadata();
@@ -174,11 +177,12 @@ public final class ChangeFeed {
                         cursor, document.key(), getWriteKind(metadata), metadata.version(), metadata.cas(), true));
             }
         }
-        var nextCursor = page.isLast()
+        boolean isLastPage = page.nextPosition() == ScanOrder.END;
+var nextCursor = isLastPage
                 ? ChangeCursor.ofSequenceAfterScan(cursor.scanEndSequence(), lastSequence)
                 : createScanCursor(cursor.sequence(), cursor.scanEndSequence(), page.nextPosition());
-        boolean hasMore = !page.isLast() || cursor.scanEndSequence() < lastSequence;
-        return new ChangePage(changes, nextCursor, hasMore, omitsDeletes(cursor), false);
+        boolean hasMore = !isLastPage || cursor.scanEndSequence() < lastSequence;
+        return new ChangePage(changes, nextCursor, hasMore, omitsDeletes(cursor), false, page.lostRecords());
     }
 
     // A scan from sequence 0 needs only the deletes after its end. Their loss is reported before the scan ends, because

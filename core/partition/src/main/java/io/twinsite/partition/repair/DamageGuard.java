@@ -1,5 +1,6 @@
 package io.twinsite.partition.repair;
 
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -36,6 +37,7 @@ public final class DamageGuard {
     private final MergeState merge;
     private final PartitionClock clock;
     private final ReplicaRecords records;
+private final LostDocuments lostDocuments;
     private final BiConsumer<Request, Consumer<Response>> submitter;
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
 
@@ -54,6 +56,7 @@ public final class DamageGuard {
         this.merge = merge;
         this.clock = clock;
         this.records = records;
+this.lostDocuments = state.getCommitted().getLostDocuments();
         this.submitter = submitter;
         records.setOutcomeListener(position -> releaseWaiters(position, submitter));
     }
@@ -61,8 +64,8 @@ public final class DamageGuard {
     /** Takes a request that met damage before it had any effect. */
     public void holdRequest(Request request, Consumer<Response> callback) {
         long position = ScanOrder.getPosition(request.key());
-        if (records.isLost(position)) {
-            if (replacesDocument(request) && !records.hasPossibleCopy(position)) {
+        if (lostDocuments.isLost(position)) {
+            if (replacesDocument(request) && lostDocuments.isBeyondRepair(position)) {
                 replaceLostMetadata(request.key());
                 submitter.accept(request, callback);
             } else {
@@ -105,7 +108,7 @@ public final class DamageGuard {
     }
 
     public boolean isLost(Key key) {
-        return records.isLost(ScanOrder.getPosition(key));
+        return lostDocuments.isLost(ScanOrder.getPosition(key));
     }
 
     /** Returns the metadata against which to resolve the other site's mutation, or null if that must be deferred. */

@@ -1,5 +1,6 @@
 package io.twinsite.partition.repair;
 
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * entry that changes a document replaces its record, so a record that was current at two applied indexes equals that of
  * any replica of the same history at an index between them.
  */
-public final class RecordRepair {
+public final class RecordRepair implements LostDocuments.Loss {
     private final ReplicaRecords records;
     private final PartitionStorage storage;
     private final DocumentTable documents;
@@ -61,7 +62,8 @@ public final class RecordRepair {
     }
 
     /** Returns null while the key is damaged and unknown. */
-    public @Nullable Key getKey() {
+    @Override
+public @Nullable Key getKey() {
         return key;
     }
 
@@ -91,15 +93,15 @@ public final class RecordRepair {
         isLostAtSite = haveAllReplicasAnswered;
         hasPossibleCopy = wasMetadataOffered || !haveAllReplicasAnswered;
         wasMetadataOffered = false;
-        records.onDocumentLost(position);
+        records.onDocumentLost(position, this);
     }
 
     long getHighestCopyTimestamp() {
         return highestCopyTimestamp;
     }
 
-    /** Returns whether a replica that is silent, behind or ahead may yet supply the lost metadata. */
-    boolean hasPossibleCopy() {
+    @Override
+public boolean hasPossibleCopy() {
         return hasPossibleCopy;
     }
 

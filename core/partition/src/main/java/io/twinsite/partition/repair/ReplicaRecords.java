@@ -122,16 +122,7 @@ public final class ReplicaRecords {
         waitListener.accept(position);
     }
 
-    boolean isLost(long position) {
-        RecordRepair repair = repairByPosition.get(position);
-        return repair != null && repair.isLost();
-    }
-
-    /** See {@link RecordRepair#hasPossibleCopy}. */
-    boolean hasPossibleCopy(long position) {
-        RecordRepair repair = repairByPosition.get(position);
-        return repair != null && repair.hasPossibleCopy();
-    }
+    
 
     /** Tells the repair of {@code key} its name, which the damage may have taken. */
     void nameKey(Key key) {
@@ -143,10 +134,12 @@ public final class ReplicaRecords {
 
     void onRepairEnded(long position) {
         repairByPosition.remove(position);
+state.getLostDocuments().removeLoss(position);
         outcomeListener.accept(position);
     }
 
-    void onDocumentLost(long position) {
+    void onDocumentLost(long position, RecordRepair repair) {
+state.getLostDocuments().addLoss(position, repair);
         outcomeListener.accept(position);
     }
 

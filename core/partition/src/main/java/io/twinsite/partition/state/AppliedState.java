@@ -1,5 +1,6 @@
 package io.twinsite.partition.state;
 
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
@@ -20,7 +21,8 @@ public final class AppliedState {
     private final ShardContext context;
     private final PartitionStorage storage;
     private final ChangeFeed changeFeed;
-    private final BodyDecoder bodyDecoder;
+    private final LostDocuments lostDocuments;
+private final BodyDecoder bodyDecoder;
     private final PartitionHeader header = new PartitionHeader();
     private final EntryFragments fragments = new EntryFragments();
     private final ReplicaClock clock;
@@ -37,7 +39,8 @@ public final class AppliedState {
         this.partition = partition;
         this.context = context;
         this.storage = context.getStorage().getPartition(partition);
-        this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments());
+        this.lostDocuments = new LostDocuments(storage.getDocuments(), context.getClusterVersion());
+this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments(), lostDocuments);
         this.bodyDecoder =
                 new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
         this.clock = new ReplicaClock(context, header);
@@ -113,7 +116,9 @@ public final class AppliedState {
         return bodyDecoder;
     }
 
-    public ChangeFeed getChangeFeed() {
+    public LostDocuments getLostDocuments() { return lostDocuments; }
+
+public ChangeFeed getChangeFeed() {
         return changeFeed;
     }
 

@@ -42,17 +42,12 @@ public final class RecoveryPlanner {
         boolean isElectionPossible = mostComplete.stream()
                         .noneMatch(status -> status.blockedCause() == BlockedCause.MAJORITY_LOST)
                 && statuses.stream().anyMatch(status -> status.blockedCause() == BlockedCause.ELECTION_IN_PROGRESS);
-        // A restarted voter waits for a damaged log, and refuses a candidate that has not restarted and does not wait.
-        boolean isDamagedLogAwaited = statuses.stream()
-                .map(GroupStatus::blockedCause)
-                .toList()
-                .containsAll(List.of(BlockedCause.DATA_DAMAGED, BlockedCause.LOG_INCOMPLETE));
-        if (replicas.findLeader(partition).isPresent() || (isElectionPossible && !isDamagedLogAwaited)) {
-            return false;
-        }
         // A replica in another term than the most complete one may not have heard of a recovery yet.
         long currentTerm = mostComplete.map(GroupStatus::term).orElse(0L);
-        return statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
+        // A restarted voter waits for a damaged log, and refuses a candidate that has not restarted and does not wait.
+        boolean isDamagedLogAwaited = statuses.stream().filter(status -> status.term() == currentTerm).map(GroupStatus::blockedCause).toList().containsAll(List.of(BlockedCause.DATA_DAMAGED, BlockedCause.LOG_INCOMPLETE));
+        if (replicas.findLeader(partition).isPresent() || (isElectionPossible && !isDamagedLogAwaited)) { return false; }
+        return isDamagedLogAwaited || statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
                 || statuses.stream()
                         .filter(status -> status.role() != GroupStatus.Role.LEARNER)
                         .allMatch(status -> status.blockedCause() == BlockedCause.LOG_INCOMPLETE

@@ -68,6 +68,15 @@ final class RecoveryPlannerTest {
     }
 
     @Test
+    void recoversIfRestartedVoterRefusesCandidateBecauseOfDamagedLog() {
+        GroupStatus damaged = createStatus(HISTORY_ID, 5, 12, BlockedCause.DATA_DAMAGED);
+        GroupStatus restarted = createStatus(HISTORY_ID, 5, 9, BlockedCause.LOG_INCOMPLETE);
+        GroupStatus candidate = createStatus(HISTORY_ID, 5, 10, BlockedCause.ELECTION_IN_PROGRESS);
+
+        assertThat(planRecovery(damaged, restarted, candidate)).extracting(PlacementOrder::node).containsExactly(3);
+    }
+
+    @Test
     void awaitsElectionOfLongestLog() {
         GroupStatus longest = createStatus(HISTORY_ID, 5, 12, BlockedCause.ELECTION_IN_PROGRESS);
         GroupStatus shorter = createStatus(HISTORY_ID, 5, 10, BlockedCause.MAJORITY_LOST);

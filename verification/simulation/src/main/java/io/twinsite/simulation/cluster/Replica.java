@@ -50,6 +50,9 @@ public record Replica(GroupId group, SimulatedNode node, NodeProcess process, Pa
         long position = ScanOrder.START;
         while (position != ScanOrder.END) {
             var page = getQueries().scanDocuments(position, Integer.MAX_VALUE);
+            if (!page.lostRecords().isEmpty()) {
+                throw new DamagedDocumentException("a document is lost: " + page.lostRecords(), group.partition(), page.lostRecords().getFirst().position());
+            }
             documents.addAll(page.documents());
             position = page.nextPosition();
         }
