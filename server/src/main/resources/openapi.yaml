@@ -677,8 +677,10 @@ components:
       properties:
         partition: { type: integer }
         cursor: { type: string }
-        key: { type: string }
-        kind: { enum: [put, delete, import] }
+        key: { type: [string, "null"] }
+        kind:
+          enum: [put, delete, import, lost]
+          description: A lost line names a document whose metadata is lost. It has no version or cas, and only its key can be null.
         coalesced:
           type: boolean
           description: The line is the document's state after changes that are no longer retained, which may be writes, imports or both.

@@ -134,7 +134,9 @@ final class FeedFollower implements AutoCloseable {
     private void readStream(ApiClient client, ApiRequest request) {
         try {
             client.streamJsonLines(request, ChangeJson.class, change -> {
-                if (change.kind() != ChangeJson.Kind.LOST) { consumer.accept(change); }
+                if (change.kind() != ChangeJson.Kind.LOST) {
+                    consumer.accept(change);
+                }
                 cursors.put(change.partition(), change.cursor());
             });
         } catch (ToolException e) {

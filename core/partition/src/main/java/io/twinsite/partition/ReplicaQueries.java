@@ -115,7 +115,11 @@ final class ReplicaQueries implements PartitionQueries {
             return new ScanPage(List.of(), ScanOrder.END);
         }
         var table = state.getStorage().getDocuments();
-var page = state.getLostDocuments().readPage(clampLimit(limit), /* awaitsPossibleCopy= */ false, count -> table.scanDocuments(position, count, MAX_SCAN_BYTES));
+        var page = state.getLostDocuments()
+                .readPage(
+                        clampLimit(limit),
+                        /* awaitsPossibleCopy= */ false,
+                        count -> table.scanDocuments(position, count, MAX_SCAN_BYTES));
         var documents = new ArrayList<Document>();
         long decodedBytes = 0;
         for (var document : page.documents()) {

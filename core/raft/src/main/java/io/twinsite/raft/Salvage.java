@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves what only one replica may hold, before a forced recovery or a new history discards it. */
 public interface Salvage {
+    /** Receives each readable command that the state machine has not applied, before anything is saved. */
+    default void previewEntry(byte[] payload) {}
+
     /** Saves more of the state machine's contents, and returns whether {@link #saveEntry} may be called now. */
     boolean prepareForEntry();
 

@@ -7,6 +7,7 @@ final class SalvageRunner {
     private final Replica replica;
     private @Nullable Salvage salvage;
     private Runnable onSaved = () -> {};
+    private long nextPreviewIndex;
     private long nextIndex;
 
     SalvageRunner(Replica replica) {
@@ -25,17 +26,31 @@ final class SalvageRunner {
             return;
         }
         onSaved = discardData;
-        long readableIndex = replica.isDamaged() ? 0 : replica.stateMachine.getAppliedIndex();
-        nextIndex = Math.max(replica.log.getBaseIndex(), readableIndex) + 1;
+        nextPreviewIndex = Math.max(replica.log.getBaseIndex(), replica.stateMachine.getAppliedIndex()) + 1;
+        nextIndex = replica.isDamaged() ? replica.log.getBaseIndex() + 1 : nextPreviewIndex;
         replica.shard.dirtyGroups.add(replica.groupId);
         tick();
     }
 
     void tick() {
-        if (salvage != null && saveEntries(salvage) && salvage.tryFinish()) {
+        if (salvage != null && previewEntries(salvage) && saveEntries(salvage) && salvage.tryFinish()) {
             salvage = null;
             onSaved.run();
         }
+    }
+
+    /** Returns whether no entry remains. */
+    private boolean previewEntries(Salvage target) {
+        for (; nextPreviewIndex <= replica.log.getLastIndex(); nextPreviewIndex++) {
+            if (!replica.log.canReadEntry(nextPreviewIndex)) {
+                return false;
+            }
+            LogEntry entry = replica.log.readEntry(nextPreviewIndex);
+            if (entry != null && entry.type() == LogEntry.COMMAND) {
+                target.previewEntry(entry.payload());
+            }
+        }
+        return true;
     }
 
     /** Returns whether no entry remains. */

@@ -1,5 +1,6 @@
 package io.twinsite.distribution.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.CommandResult;
@@ -7,6 +8,9 @@ import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.Alert;
+import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.SalvagedWriteJson;
 import io.twinsite.tools.local.LocalCluster;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,6 +90,42 @@ class DisasterRecoveryIT {
         CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes").assertSuccess();
         waitForFullRedundancy();
         waitForKeys("west", "missed-by-survivor", "1");
+        CLUSTER.assertSitesIdentical();
+    }
+
+    @Test
+    void returningNodeSavesUnshippedWritesThatRecoveryDropped() {
+        waitForFullRedundancy();
+        CLUSTER.getLink().cutLink();
+        CLUSTER.getNode("west-3").kill();
+        writeKeys("west", "dropped", "load");
+        List.of("west-1", "west-2").forEach(name -> CLUSTER.getNode(name).kill());
+        CLUSTER.getLink().healLink();
+        CLUSTER.startNodes("west-3");
+        Conditions.waitUntilAsserted(() -> assertThat(
+                        CLUSTER.runTwinsite("cluster", "recover", "--site=west").stderr())
+                .contains("16 partitions of west cannot serve"));
+        CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes").assertSuccess();
+
+        CLUSTER.startNodes("west-1", "west-2");
+
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().alerts())
+                .anyMatch(alert -> alert.cause() == Alert.Cause.WRITES_SALVAGED));
+        waitForFullRedundancy();
+        String directory = CLUSTER.getLocalCluster()
+                .getDataDirectory(WEST_NODES.getFirst())
+                .toString();
+        String lines = Commands.runCommand(
+                        Commands.createCommand("sh", "-c", "zcat \"$1\"/salvage/*.ndjson.gz", "sh", directory))
+                .assertSuccess()
+                .stdout();
+        assertThat(lines.lines().map(line -> ApiJson.fromString(line, SalvagedWriteJson.class)))
+                .filteredOn(write -> write.key().startsWith("dropped-"))
+                .hasSizeGreaterThanOrEqualTo(KEY_COUNT)
+                .allSatisfy(write -> assertThat(write.bodyBase64())
+                        .asBase64Decoded()
+                        .asString(UTF_8)
+                        .isEqualTo("load"));
         CLUSTER.assertSitesIdentical();
     }
 

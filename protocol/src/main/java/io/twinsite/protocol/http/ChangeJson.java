@@ -18,6 +18,7 @@ public record ChangeJson(
     public enum Kind {
         PUT,
         DELETE,
-        IMPORT, LOST
+        IMPORT,
+        LOST
     }
 }

@@ -1,6 +1,5 @@
 package io.twinsite.server.feed;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -9,6 +8,7 @@ import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a change in the format of {@link io.twinsite.protocol.http.ChangeJson}, without objects or strings. */
 final class ChangeEncoder {
@@ -49,7 +49,8 @@ final class ChangeEncoder {
         }
     }
 
-    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key) throws IOException {
+    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key)
+            throws IOException {
         generator.writeStartObject();
         generator.writeFieldName(PARTITION);
         generator.writeNumber(partition);
@@ -64,7 +65,8 @@ final class ChangeEncoder {
         }
     }
 
-    private void writeObject(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) throws IOException {
+    private void writeObject(JsonGenerator generator, int partition, ChangeCursor cursor, Change change)
+            throws IOException {
         startObject(generator, partition, cursor, change.key());
         generator.writeFieldName(KIND);
         generator.writeString(getKindName(change.kind()));

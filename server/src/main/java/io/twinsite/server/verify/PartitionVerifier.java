@@ -1,8 +1,7 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.partition.api.LostRecord;
-import java.util.Set;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.LostRecord;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -102,10 +102,14 @@ final class PartitionVerifier {
         Map<KeyDigest, Long> replicaCounts = digests.stream()
                 .flatMap(digest -> digest.listedKeys().stream())
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-        Set<Long> lostPositions = digests.stream().flatMap(digest -> digest.lostRecords().stream()).map(LostRecord::position).collect(Collectors.toSet());
-return replicaCounts.entrySet().stream()
+        Set<Long> lostPositions = digests.stream()
+                .flatMap(digest -> digest.lostRecords().stream())
+                .map(LostRecord::position)
+                .collect(Collectors.toSet());
+        return replicaCounts.entrySet().stream()
                 .filter(entry -> entry.getValue() < digests.size())
-                .map(entry -> entry.getKey().key()).filter(key -> !lostPositions.contains(ScanOrder.getPosition(key)))
+                .map(entry -> entry.getKey().key())
+                .filter(key -> !lostPositions.contains(ScanOrder.getPosition(key)))
                 .distinct()
                 .sorted()
                 .toList();

@@ -1,7 +1,7 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.partition.api.LostRecord;
 import io.twinsite.model.Document;
+import io.twinsite.partition.api.LostRecord;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.verify.ReplicaAccess.RangeDigest;
@@ -23,7 +23,7 @@ final class RangeDigester {
     private final long[] bucketDigests = new long[ReplicaAccess.BUCKET_COUNT];
     private final List<KeyDigest> listedKeys = new ArrayList<>();
     private final List<LostRecord> lostRecords = new ArrayList<>();
-private int keyCount;
+    private int keyCount;
     private long byteCount;
 
     RangeDigester(RangeQuery query) {
@@ -44,8 +44,10 @@ private int keyCount;
                 addDocument(document);
                 previousPosition = position;
             }
-            page.lostRecords().stream().filter(lost -> lost.position() < query.end()).forEach(lostRecords::add);
-pageStart = Math.min(page.nextPosition(), query.end());
+            page.lostRecords().stream()
+                    .filter(lost -> lost.position() < query.end())
+                    .forEach(lostRecords::add);
+            pageStart = Math.min(page.nextPosition(), query.end());
         } while (pageStart < query.end() && !deadline.hasExpired());
         return createDigest(pageStart, pageStart < query.end());
     }

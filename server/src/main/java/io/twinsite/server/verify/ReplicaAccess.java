@@ -1,11 +1,11 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.partition.api.LostRecord;
-import java.util.Objects;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.LostRecord;
 import io.twinsite.shard.NodeId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +45,12 @@ interface ReplicaAccess {
             long[] bucketDigests,
             List<KeyDigest> listedKeys,
             long byteCount,
-            boolean suspended, List<LostRecord> lostRecords) {
+            boolean suspended,
+            List<LostRecord> lostRecords) {
 
-public RangeDigest { lostRecords = Objects.requireNonNullElse(lostRecords, List.of()); }
+        public RangeDigest {
+            lostRecords = Objects.requireNonNullElse(lostRecords, List.of());
+        }
 
         RangeDigest(long end, int keyCount, long[] bucketDigests, List<KeyDigest> listedKeys) {
             this(end, keyCount, bucketDigests, listedKeys, 0, false, List.of());
@@ -59,7 +62,14 @@ public RangeDigest { lostRecords = Objects.requireNonNullElse(lostRecords, List.
             List<KeyDigest> keys =
                     Stream.concat(listedKeys.stream(), next.listedKeys.stream()).toList();
             return new RangeDigest(
-                    next.end, keyCount + next.keyCount, sums, keys, byteCount + next.byteCount, next.suspended, Stream.concat(lostRecords.stream(), next.lostRecords.stream()).toList());
+                    next.end,
+                    keyCount + next.keyCount,
+                    sums,
+                    keys,
+                    byteCount + next.byteCount,
+                    next.suspended,
+                    Stream.concat(lostRecords.stream(), next.lostRecords.stream())
+                            .toList());
         }
     }
 

@@ -1,7 +1,7 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.partition.api.LostRecord;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.LostRecord;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
@@ -27,7 +27,7 @@ final class VerifyProgress {
     private long scannedPositionCount;
     private long keyCount;
     private long differenceCount;
-private boolean hasFailed;
+    private boolean hasFailed;
 
     VerifyProgress(int partitionCount, int keysPerSecond) {
         this.partitionCount = partitionCount;
@@ -67,7 +67,11 @@ private boolean hasFailed;
 
     /** Records a document that cannot be compared. The verification continues, but cannot end as identical. */
     synchronized void recordLoss(Site site, int partition, LostRecord lost) {
-        addNote("a document at %s is lost: partition=%d, %s".formatted(site.getName(), partition, lost.key() == null ? "position=" + lost.position() : "key=" + lost.key()));
+        addNote("a document at %s is lost: partition=%d, %s"
+                .formatted(
+                        site.getName(),
+                        partition,
+                        lost.key() == null ? "position=" + lost.position() : "key=" + lost.key()));
     }
 
     synchronized boolean hasFailed() {
@@ -85,7 +89,9 @@ private boolean hasFailed;
             return createReport(VerifyReport.State.DIFFERENT, 0L);
         }
         return createReport(
-                verifiedPartitionCount == partitionCount && notes.isEmpty() ? VerifyReport.State.IDENTICAL : VerifyReport.State.INCOMPLETE,
+                verifiedPartitionCount == partitionCount && notes.isEmpty()
+                        ? VerifyReport.State.IDENTICAL
+                        : VerifyReport.State.INCOMPLETE,
                 0L);
     }
 

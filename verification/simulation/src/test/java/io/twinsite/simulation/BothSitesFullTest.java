@@ -1,8 +1,5 @@
 package io.twinsite.simulation;
 
-import io.twinsite.partition.api.Condition;
-import io.twinsite.partition.api.Update;
-import io.twinsite.partition.api.Request;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -10,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamControls;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.simulation.cluster.Scheduler;
@@ -24,8 +24,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Two sites fill their disks with backlog during an outage, so that each frees space only if the other takes more. */
 class BothSitesFullTest {
-    /** One reserve per second. An unlimited simulated link could fill the reserve between two measurements of the disk. */
-    private static final StreamControls LINK_LIMIT = new StreamControls(false, SimulatedVolume.RESERVE.reserveBytes());
 
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS, createRaftSettings());
@@ -52,10 +50,13 @@ class BothSitesFullTest {
 
     @Test
     void deletesAtOneSiteResumeSitesThatAreBothBelowHalfOfReserve() {
-        var healLink = fillBothSites(Integer.MAX_VALUE, SimulatedVolume.RESERVE.reserveBytes() / 2 - 1);
+        // The link is scaled like 100 MB/s beside a reserve of 768 MiB.
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        var healLink = fillBothSites(Integer.MAX_VALUE, reserveBytes / 2 - 1, reserveBytes / 8);
         healLink.run();
         scheduler.runFor(Duration.ofSeconds(30));
-        assertThat(scenario.getDocument(EAST, WEST.getId() + 2 * (nextKeyIndex - 2))).isInstanceOf(Response.Failure.class);
+        assertThat(scenario.getDocument(EAST, WEST.getId() + 2 * (nextKeyIndex - 2)))
+                .isInstanceOf(Response.Failure.class);
 
         for (int index = EAST.getId(); scenario.getDocument(EAST, index) instanceof Response.Found; index += 2) {
             var delete = new Request.Write(ScenarioCluster.createKey(index), new Update.Delete(), Condition.NONE);
@@ -66,14 +67,16 @@ class BothSitesFullTest {
     }
 
     private void fillAndDrainBothSites(int keyCount) {
-        fillBothSites(keyCount, SimulatedVolume.RESERVE.reserveBytes() - 1).run();
+        // An unlimited simulated link could fill the reserve between two measurements of the disk.
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        fillBothSites(keyCount, reserveBytes - 1, reserveBytes).run();
 
         scenario.waitUntilQuiescent();
         assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
     }
 
     /** Fills each site with a backlog for {@code keyCount} keys of its own, which exceeds half the reserve. Leaves {@code freeBytes} on each node, and returns the action that heals the link. */
-    private Runnable fillBothSites(int keyCount, long freeBytes) {
+    private Runnable fillBothSites(int keyCount, long freeBytes, long linkBytesPerSecond) {
         long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
         cluster.getNodes().forEach(node -> node.getVolume().limitCapacity(3 * reserveBytes));
         for (var group : cluster.getGroups()) {
@@ -81,7 +84,9 @@ class BothSitesFullTest {
             leader.process()
                     .deliverInput(
                             group.partition(),
-                            _ -> leader.partition().getOutboundStream().setControls(LINK_LIMIT, () -> {}));
+                            _ -> leader.partition()
+                                    .getOutboundStream()
+                                    .setControls(new StreamControls(false, linkBytesPerSecond), () -> {}));
         }
         var healLink = scenario.cutLink();
         for (var site : Site.values()) {

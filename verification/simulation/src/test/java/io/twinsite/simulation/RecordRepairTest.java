@@ -1,23 +1,22 @@
 package io.twinsite.simulation;
 
-import io.twinsite.partition.api.ChangeCursor;
-import io.twinsite.partition.api.ChangePage;
-import io.twinsite.partition.api.ScanPage;
-import io.twinsite.model.Document;
-import java.util.ArrayList;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.shard.NodeId;
@@ -31,6 +30,7 @@ import io.twinsite.storage.ScanOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -248,7 +248,8 @@ class RecordRepairTest {
     void scansPassLostDocumentAndNameIt(String target) {
         IntStream.range(0, 40).forEach(index -> scenario.putDocument(EAST, index));
         restartEast();
-        var expectedKeys = getLeader().listDocuments().stream().map(Document::key).toList();
+        var expectedKeys =
+                getLeader().listDocuments().stream().map(Document::key).toList();
         scenario.cutLink();
         loseDocument(target);
         var queries = getLeader().getQueries();

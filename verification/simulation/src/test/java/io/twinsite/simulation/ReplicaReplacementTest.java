@@ -87,6 +87,25 @@ class ReplicaReplacementTest {
     }
 
     @Test
+    void savesNoWriteThatOtherSiteHasAcknowledged() {
+        staleNode.cutPower();
+        currentNodes.forEach(node -> node.getProcess().getEngineEnvironment().setFlushStalled(true));
+        putDocuments(5, true);
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+        currentNodes.forEach(SimulatedNode::cutPower);
+        staleNode.startProcess();
+        recoverOnStaleNode();
+
+        currentNodes.forEach(SimulatedNode::startProcess);
+
+        for (SimulatedNode node : currentNodes) {
+            scenario.waitUntil(() -> !getReplica(node).getRaftStatus().hasData());
+            assertThat(node.getSalvage().listWrites()).isEmpty();
+        }
+        scenario.waitUntil(() -> getReplica(staleNode).listDocuments().size() == 5);
+    }
+
+    @Test
     void boundsWalBesidePartitionWithoutIntactReplica() {
         putDocuments(200, true);
         cluster.getNodes(EAST)

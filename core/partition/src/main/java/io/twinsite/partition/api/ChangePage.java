@@ -1,7 +1,7 @@
 package io.twinsite.partition.api;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One page of a partition's change feed.
@@ -12,9 +12,16 @@ import java.util.List;
  * @param lostRecords the documents without metadata that a scan has passed; absent from the pages of earlier releases
  */
 public record ChangePage(
-        List<Change> changes, ChangeCursor nextCursor, boolean hasMore, boolean omitsDeletes, boolean historyReplaced, List<LostRecord> lostRecords) {
+        List<Change> changes,
+        ChangeCursor nextCursor,
+        boolean hasMore,
+        boolean omitsDeletes,
+        boolean historyReplaced,
+        List<LostRecord> lostRecords) {
 
-public ChangePage { lostRecords = Objects.requireNonNullElse(lostRecords, List.of()); }
+    public ChangePage {
+        lostRecords = Objects.requireNonNullElse(lostRecords, List.of());
+    }
 
     public ChangePage(List<Change> changes, ChangeCursor nextCursor, boolean hasMore) {
         this(changes, nextCursor, hasMore, false, false, List.of());

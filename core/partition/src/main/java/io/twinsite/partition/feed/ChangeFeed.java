@@ -1,6 +1,5 @@
 package io.twinsite.partition.feed;
 
-import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.EncodedDocument;
@@ -10,6 +9,7 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeed {
     private final ChangeRing ring;
     private final DocumentTable documents;
-private final LostDocuments lostDocuments;
+    private final LostDocuments lostDocuments;
     private final AtomicLong publishedSequence = new AtomicLong();
     private final LongSupplier sequenceView = publishedSequence::getAcquire;
     private long lastOffset = ChangeRing.NO_RECORD;
@@ -33,7 +33,7 @@ private final LostDocuments lostDocuments;
     public ChangeFeed(ChangeRing ring, DocumentTable documents, LostDocuments lostDocuments) {
         this.ring = ring;
         this.documents = documents;
-this.lostDocuments = lostDocuments;
+        this.lostDocuments = lostDocuments;
     }
 
     /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. */
@@ -101,7 +101,8 @@ this.lostDocuments = lostDocuments;
                 page.nextCursor().withStreamId(streamId),
                 page.hasMore(),
                 page.omitsDeletes(),
-                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()), page.lostRecords());
+                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()),
+                page.lostRecords());
     }
 
     /** Returns whether a retained change shows that {@code key} had {@code version}. */
@@ -167,7 +168,10 @@ this.lostDocuments = lostDocuments;
 
     // A document that changed after scanEndSequence is skipped here and delivered when the feed resumes there.
     private ChangePage scanDocuments(ChangeCursor cursor, int limit) {
-        var page = lostDocuments.readPage(limit, /* awaitsPossibleCopy= */ true, count -> documents.scanMetadata(parseScanPosition(cursor), count));
+        var page = lostDocuments.readPage(
+                limit,
+                /* awaitsPossibleCopy= */ true,
+                count -> documents.scanMetadata(parseScanPosition(cursor), count));
         var changes = new ArrayList<Change>();
         for (var document : page.documents()) {
             var metadata = document.metadata();
@@ -178,7 +182,7 @@ this.lostDocuments = lostDocuments;
             }
         }
         boolean isLastPage = page.nextPosition() == ScanOrder.END;
-var nextCursor = isLastPage
+        var nextCursor = isLastPage
                 ? ChangeCursor.ofSequenceAfterScan(cursor.scanEndSequence(), lastSequence)
                 : createScanCursor(cursor.sequence(), cursor.scanEndSequence(), page.nextPosition());
         boolean hasMore = !isLastPage || cursor.scanEndSequence() < lastSequence;

@@ -82,7 +82,9 @@ public final class LostDocuments {
                     continue;
                 }
                 ScanPage page = inspectPosition(damage.getPosition(), loss.getKey());
-                if (awaitsPossibleCopy && loss.hasPossibleCopy() && !page.lostRecords().stream().allMatch(LostRecord::hasMetadata)) {
+                if (awaitsPossibleCopy
+                        && loss.hasPossibleCopy()
+                        && !page.lostRecords().stream().allMatch(LostRecord::hasMetadata)) {
                     throw damage;
                 }
                 return page;

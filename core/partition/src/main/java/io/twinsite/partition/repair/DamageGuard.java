@@ -1,6 +1,5 @@
 package io.twinsite.partition.repair;
 
-import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -13,6 +12,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.MergeState;
@@ -37,7 +37,7 @@ public final class DamageGuard {
     private final MergeState merge;
     private final PartitionClock clock;
     private final ReplicaRecords records;
-private final LostDocuments lostDocuments;
+    private final LostDocuments lostDocuments;
     private final BiConsumer<Request, Consumer<Response>> submitter;
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
 
@@ -56,7 +56,7 @@ private final LostDocuments lostDocuments;
         this.merge = merge;
         this.clock = clock;
         this.records = records;
-this.lostDocuments = state.getCommitted().getLostDocuments();
+        this.lostDocuments = state.getCommitted().getLostDocuments();
         this.submitter = submitter;
         records.setOutcomeListener(position -> releaseWaiters(position, submitter));
     }

@@ -1,11 +1,11 @@
 package io.twinsite.partition.repair;
 
-import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.StoredDocument;
@@ -63,7 +63,7 @@ public final class RecordRepair implements LostDocuments.Loss {
 
     /** Returns null while the key is damaged and unknown. */
     @Override
-public @Nullable Key getKey() {
+    public @Nullable Key getKey() {
         return key;
     }
 
@@ -101,7 +101,7 @@ public @Nullable Key getKey() {
     }
 
     @Override
-public boolean hasPossibleCopy() {
+    public boolean hasPossibleCopy() {
         return hasPossibleCopy;
     }
 

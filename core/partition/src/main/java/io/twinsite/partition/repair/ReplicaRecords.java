@@ -122,8 +122,6 @@ public final class ReplicaRecords {
         waitListener.accept(position);
     }
 
-    
-
     /** Tells the repair of {@code key} its name, which the damage may have taken. */
     void nameKey(Key key) {
         RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
@@ -134,12 +132,12 @@ public final class ReplicaRecords {
 
     void onRepairEnded(long position) {
         repairByPosition.remove(position);
-state.getLostDocuments().removeLoss(position);
+        state.getLostDocuments().removeLoss(position);
         outcomeListener.accept(position);
     }
 
     void onDocumentLost(long position, RecordRepair repair) {
-state.getLostDocuments().addLoss(position, repair);
+        state.getLostDocuments().addLoss(position, repair);
         outcomeListener.accept(position);
     }
 

@@ -6,6 +6,7 @@ import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.EntryFragments;
+import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.raft.Salvage;
 import io.twinsite.storage.CorruptionException;
@@ -30,6 +31,7 @@ public final class WriteSalvage implements Salvage {
     private final long lastBacklogSequence;
     private final EntryFragments fragments = new EntryFragments();
     private long nextSequence;
+    private long shippedSequence;
     private long firstUnreadableSequence = Long.MAX_VALUE;
     private long unreadableCount;
     private SalvageStore.@Nullable SalvageFile file;
@@ -39,14 +41,22 @@ public final class WriteSalvage implements Salvage {
         this.state = state;
         this.store = store;
         this.backlog = state.getStorage().getMutationLog();
-        this.nextSequence = backlog.getFirstSequence();
+        this.shippedSequence = state.getHeader().getValue(HeaderField.TRIMMED_SEQUENCE);
         this.lastBacklogSequence = backlog.getLastSequence();
+    }
+
+    // An omitted entry leaves the sequence too low, which only saves more.
+    @Override
+    public void previewEntry(byte[] payload) {
+        if (!EntryFragments.isFragment(payload)) {
+            shippedSequence += EntryCodec.readDifference(payload, HeaderField.TRIMMED_SEQUENCE);
+        }
     }
 
     @Override
     public boolean prepareForEntry() {
         for (int readCount = 0; readCount < MAX_READS_PER_CALL && store.hasQueueSpace(); readCount++) {
-            nextSequence = Math.max(nextSequence, backlog.getFirstSequence());
+            nextSequence = Math.max(nextSequence, Math.max(shippedSequence + 1, backlog.getFirstSequence()));
             if (nextSequence > Math.min(lastBacklogSequence, backlog.getLastSequence())) {
                 return true;
             }
@@ -70,6 +80,7 @@ public final class WriteSalvage implements Salvage {
         saveWrites(effects.stream()
                 .filter(Effect.LocalWrite.class::isInstance)
                 .map(effect -> ((Effect.LocalWrite) effect).toMutation())
+                .filter(write -> write.sequence() > shippedSequence)
                 .filter(write -> write.sequence() > lastBacklogSequence || write.sequence() >= firstUnreadableSequence)
                 .toList());
     }

@@ -1,6 +1,5 @@
 package io.twinsite.partition.state;
 
-import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
@@ -8,6 +7,7 @@ import io.twinsite.model.EncodedDocument;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.feed.ChangeFeed;
+import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.PartitionStorage;
@@ -22,7 +22,7 @@ public final class AppliedState {
     private final PartitionStorage storage;
     private final ChangeFeed changeFeed;
     private final LostDocuments lostDocuments;
-private final BodyDecoder bodyDecoder;
+    private final BodyDecoder bodyDecoder;
     private final PartitionHeader header = new PartitionHeader();
     private final EntryFragments fragments = new EntryFragments();
     private final ReplicaClock clock;
@@ -40,7 +40,7 @@ private final BodyDecoder bodyDecoder;
         this.context = context;
         this.storage = context.getStorage().getPartition(partition);
         this.lostDocuments = new LostDocuments(storage.getDocuments(), context.getClusterVersion());
-this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments(), lostDocuments);
+        this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments(), lostDocuments);
         this.bodyDecoder =
                 new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
         this.clock = new ReplicaClock(context, header);
@@ -116,9 +116,11 @@ this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments()
         return bodyDecoder;
     }
 
-    public LostDocuments getLostDocuments() { return lostDocuments; }
+    public LostDocuments getLostDocuments() {
+        return lostDocuments;
+    }
 
-public ChangeFeed getChangeFeed() {
+    public ChangeFeed getChangeFeed() {
         return changeFeed;
     }
 

@@ -72,6 +72,13 @@ public final class EntryCodec {
         header.revertDelta(openEntry(entry));
     }
 
+    /** Returns how much {@code entry} adds to a field of the header. */
+    public static long readDifference(byte[] entry, HeaderField field) {
+        var difference = new PartitionHeader();
+        var _ = readHeader(entry, difference);
+        return difference.getValue(field) - new PartitionHeader().getValue(field);
+    }
+
     public static List<Effect> readEffects(byte[] entry) {
         var effects = new ArrayList<Effect>();
         for (var reader = readHeader(entry, new PartitionHeader()); reader.hasRemaining(); ) {

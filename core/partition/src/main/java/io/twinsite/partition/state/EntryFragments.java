@@ -36,9 +36,13 @@ public final class EntryFragments {
         return !fragments.isEmpty();
     }
 
+    public static boolean isFragment(byte[] payload) {
+        return payload[0] == FORMAT;
+    }
+
     /** Returns false for a fragment whose predecessor was not passed to {@link #assembleEntry}. */
     public boolean canAssemble(byte[] payload) {
-        int offset = payload[0] == FORMAT ? ByteBuffer.wrap(payload).getInt(1 + Integer.BYTES) : 0;
+        int offset = isFragment(payload) ? ByteBuffer.wrap(payload).getInt(1 + Integer.BYTES) : 0;
         return offset == 0 || offset == expectedOffset;
     }
 
@@ -47,7 +51,7 @@ public final class EntryFragments {
      * predecessor, whose leader was replaced.
      */
     public byte @Nullable [] assembleEntry(byte[] payload) {
-        if (payload[0] != FORMAT) {
+        if (!isFragment(payload)) {
             clear();
             return payload;
         }

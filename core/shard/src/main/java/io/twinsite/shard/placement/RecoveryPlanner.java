@@ -45,9 +45,16 @@ public final class RecoveryPlanner {
         // A replica in another term than the most complete one may not have heard of a recovery yet.
         long currentTerm = mostComplete.map(GroupStatus::term).orElse(0L);
         // A restarted voter waits for a damaged log, and refuses a candidate that has not restarted and does not wait.
-        boolean isDamagedLogAwaited = statuses.stream().filter(status -> status.term() == currentTerm).map(GroupStatus::blockedCause).toList().containsAll(List.of(BlockedCause.DATA_DAMAGED, BlockedCause.LOG_INCOMPLETE));
-        if (replicas.findLeader(partition).isPresent() || (isElectionPossible && !isDamagedLogAwaited)) { return false; }
-        return isDamagedLogAwaited || statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
+        boolean isDamagedLogAwaited = statuses.stream()
+                .filter(status -> status.term() == currentTerm)
+                .map(GroupStatus::blockedCause)
+                .toList()
+                .containsAll(List.of(BlockedCause.DATA_DAMAGED, BlockedCause.LOG_INCOMPLETE));
+        if (replicas.findLeader(partition).isPresent() || (isElectionPossible && !isDamagedLogAwaited)) {
+            return false;
+        }
+        return isDamagedLogAwaited
+                || statuses.stream().anyMatch(status -> status.term() == currentTerm && reportsLostDisks(status))
                 || statuses.stream()
                         .filter(status -> status.role() != GroupStatus.Role.LEARNER)
                         .allMatch(status -> status.blockedCause() == BlockedCause.LOG_INCOMPLETE

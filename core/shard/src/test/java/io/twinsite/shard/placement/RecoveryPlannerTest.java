@@ -73,7 +73,9 @@ final class RecoveryPlannerTest {
         GroupStatus restarted = createStatus(HISTORY_ID, 5, 9, BlockedCause.LOG_INCOMPLETE);
         GroupStatus candidate = createStatus(HISTORY_ID, 5, 10, BlockedCause.ELECTION_IN_PROGRESS);
 
-        assertThat(planRecovery(damaged, restarted, candidate)).extracting(PlacementOrder::node).containsExactly(3);
+        assertThat(planRecovery(damaged, restarted, candidate))
+                .extracting(PlacementOrder::node)
+                .containsExactly(3);
     }
 
     @Test

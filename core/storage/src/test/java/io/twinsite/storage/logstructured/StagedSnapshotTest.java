@@ -121,7 +121,8 @@ class StagedSnapshotTest {
         assertThat(storage.getAppliedIndex()).isEqualTo(expectedIndex);
         for (int index = 0; index < NEW_INDEX; index++) {
             Document document = createDocument(index);
-            assertThat(storage.getDocuments().getDocument(document.key())).isEqualTo(index < expectedIndex ? document : null);
+            assertThat(storage.getDocuments().getDocument(document.key()))
+                    .isEqualTo(index < expectedIndex ? document : null);
         }
     }
 

@@ -51,7 +51,10 @@ public record Replica(GroupId group, SimulatedNode node, NodeProcess process, Pa
         while (position != ScanOrder.END) {
             var page = getQueries().scanDocuments(position, Integer.MAX_VALUE);
             if (!page.lostRecords().isEmpty()) {
-                throw new DamagedDocumentException("a document is lost: " + page.lostRecords(), group.partition(), page.lostRecords().getFirst().position());
+                throw new DamagedDocumentException(
+                        "a document is lost: " + page.lostRecords(),
+                        group.partition(),
+                        page.lostRecords().getFirst().position());
             }
             documents.addAll(page.documents());
             position = page.nextPosition();
