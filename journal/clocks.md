@@ -17,7 +17,7 @@ shortcuts. Two of them were in the rule as first written:
 
 | Shortcut | Violation | Correction |
 |---|---|---|
-| Purge whenever both sites' times are past the retention | While both sites are ahead, a tombstone from the future raises `purgeFloor`, which dates every later write of the partition | After a large forward step, a tombstone also waits until the time without that step has passed it, for at most 7 days |
+| Purge whenever both sites' times are past the retention | While both sites are ahead, a tombstone from the future raises `purgeFloor`, which dates every later write of the partition | After a large forward step, a tombstone also waits until the time without that step has passed it, for at most 14 days |
 | Date a holder's losers at their capped arrival time | Equal arrival times give two losers one version | In a capped queue, losers take the timestamps directly below the holder's |
 
 ## Evidence
@@ -36,7 +36,13 @@ The third needs a tombstone to be purged during a step of both sites, so only th
 
 Seed 647039 showed that the time before the first step is not a safe floor limit. A node restarted just after a correction
 and took its peers' running time, which was still 5 minutes ahead. That stayed its limit, so during the next forward step
-it purged tombstones from the first. The limit is now the lowest time before any step, until the original time returns.
+it purged tombstones from the first. The limit became the lowest time before any step, until the original time returned.
+
+That limit lived in the process, so a start while both sites were ahead hid the step, and a second step to the starting
+time looked like a correction. Each partition now replicates the lowest difference between its running time and its
+elapsed-time clock, over two periods of 7 days, and a merge passes the limit to an emptied site. This needs no detection of
+steps. Downtime and the correction of a backward step look like forward steps, and delay purges only by their excess over
+the retention. A timer that restarts at each step was rejected, because weekly restarts would never let it end.
 
 ## Rejected without building
 
@@ -48,8 +54,10 @@ it purged tombstones from the first. The limit is now the lowest time before any
 
 ## Limits
 
-A process that starts while both sites are ahead has seen no step, so it can still purge a future tombstone. So can one
-that started ahead, was corrected, and sees both sites step to its starting time again. A site that
+A time that both sites have held for two periods, or since their first boot, counts as true, so a future tombstone can
+still be purged. A purged key cannot be told from a new one, and P2 forbids a lower version, so documents created afterwards
+are dated in the future. Existing documents are not: `purgeFloor` applies only to absent keys. Before cluster version 2 the
+limit lasts for one leadership. A site that
 recovers while its running time is ahead answers `unknown` for replaced writes until that time.
 
 ## The scan for future versions was not paced

@@ -35,11 +35,21 @@ Its handshake and its exchange of documents are each one step.
 
 The end of the retained history is a timestamp, so every forgotten write must be above it. Lowering the hybrid clock
 (rule 8) breaks that. Capping the timestamp at the wall clock was wrong, because the restore is later than the forgotten
-writes (simulator seeds 522705 and 536865). A timestamp that is ahead of the wall clock now counts as 0, so every
-displaced version gets a record. Lowering the clock also lowers the stored end.
+writes (simulator seeds 522705 and 536865). Counting a timestamp that is ahead of the wall clock as 0 missed a restore
+after that time had passed. Only the intact side can remember the correction:
 
-One case remains: the backup predates the correction, and the wall clock has passed the backup's hybrid clock by the time
-of the restore. Only the intact side has seen the timestamps fall, and no stream entry reports that.
+| Option | Verdict, by reasoning |
+|---|---|
+| The intact side watches timestamps fall | Writes to future documents interleave with others, so they fall all the time |
+| It stores the sequence of the last correction | A rebuild of the intact side loses it, and sequences repeat across streams |
+| **Each correction streams an ID, which the intact side echoes to a new stream** | Chosen. A different ID makes the end 0, so every displaced version gets a record. Each merge sends the ID again |
+
+## CAS values
+
+A CAS is site-local, so the copy from the other site restarted it at the version's timestamp, below any import's. Streaming
+CAS values would put imports on the link. Instead, the side that went backward issues every CAS above the present time, or
+a future timestamp, plus the skew bound. A document that the merge leaves unchanged gets one too. The first version did
+that in the side's own scan, and the feed then reported an import of a document that the merge was about to delete.
 
 ## Checking it in the simulator
 

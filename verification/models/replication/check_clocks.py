@@ -117,14 +117,14 @@ class Model:
 
     def write_local(self, state: State, key: int, arrival: int, deleted: bool = False) -> State:
         document = state.documents[key]
-        timestamp = max(arrival, document.timestamp + 1, state.purge_floor + 1)
+        timestamp = max(arrival, (document.timestamp or state.purge_floor) + 1)
         if timestamp > NOW + BOUND and not document.written_meanwhile:
             require(not is_corrected(state), "a wrong clock does not outlive its correction")
             require(state.step_authorized, "one site's step dates no write")
         return self.store_version(record_issued(state, key, timestamp), key, timestamp, deleted)
 
     def write_as_holder(self, state: State) -> State:
-        floor = max(state.documents[LOCKED_KEY].timestamp, state.purge_floor)
+        floor = state.documents[LOCKED_KEY].timestamp or state.purge_floor
         length = len(state.queue)
         timestamp = max(state.hybrid_clock, floor + 1) + length
         queue = tuple(

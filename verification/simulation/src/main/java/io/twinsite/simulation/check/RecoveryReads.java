@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -51,6 +52,7 @@ final class RecoveryReads implements Invariant {
         List<State> states = listPermittedStates(operation.site(), operation.getKey());
         if (operation.response() instanceof Response.Found found) {
             checkVersion(operation, found.document().metadata().version(), states);
+            checkCas(operation, found.document().metadata().cas());
         } else if (operation.response() instanceof Response.LockGranted granted) {
             checkVersion(operation, granted.document().metadata().version(), states);
         } else if (reportsAbsence(operation)) {
@@ -86,6 +88,19 @@ final class RecoveryReads implements Invariant {
                 operation,
                 states);
         scheduler.addCoverage("recovery.reads", 1);
+    }
+
+    // No site can know a forgotten CAS from a clock that was ahead, or a restore that forgot only imports.
+    private void checkCas(Operation operation, long cas) {
+        if (history.isLatestDisaster(Disaster.Kind.WIPE)) {
+            long lossTimestamp = SimulatedWallClock.toTrueWallNanos(history.getDisasterNanos());
+            var forgottenStates = history.getDocument(operation.site(), operation.getKey()).getStates();
+            Violation.checkThat(
+                    forgottenStates.stream().noneMatch(state -> state.cas() > cas && state.cas() <= lossTimestamp),
+                    "P2: a CAS decreased across the loss of a site's disks",
+                    operation,
+                    forgottenStates);
+        }
     }
 
     // A backup can hold a delete that was never sent.
