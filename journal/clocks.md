@@ -43,6 +43,7 @@ time looked like a correction. Each partition now replicates the lowest differen
 elapsed-time clock, over two periods of 7 days, and a merge passes the limit to an emptied site. This needs no detection of
 steps. Downtime and the correction of a backward step look like forward steps, and delay purges only by their excess over
 the retention. A timer that restarts at each step was rejected, because weekly restarts would never let it end.
+Seeds 402 and 1414 stepped both sites before a partition's first periodic check, so a leader also records the time at once.
 
 ## Rejected without building
 

@@ -87,7 +87,6 @@ class FutureVersionTest {
 
     @Test
     void trustsStepAfterTwoWeeksAndThenDatesOnlyAbsentKeysByPurgeFloor() {
-        east.runFor(RETENTION);
         east.stepWallClocks(YEAR);
         west.stepWallClocks(YEAR);
         west.putDocument(OTHER_KEY, "future");

@@ -24,6 +24,7 @@ public final class PartitionClock {
         this.state = state;
         this.boundNanos = state.getContext().getSettings().clockSkewBound().toNanos();
         this.futureVersions = new FutureVersionCounter(state);
+        state.getClock().getFloorLimit().recordRunningTime();
         scheduleCheck();
     }
 

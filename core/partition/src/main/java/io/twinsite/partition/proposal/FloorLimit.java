@@ -46,9 +46,9 @@ public final class FloorLimit {
         return Math.max(0, Math.min(context.getSiteTime().getPurgeNanos() - retentionNanos, getNanos()));
     }
 
-    /** Records the running time, unless it differs from the site's time. */
+    /** Records the running time if it agrees with the site's time, or if there is no limit yet. */
     public void recordRunningTime() {
-        if (context.getSiteTime().getPurgeNanos() > 0) {
+        if (periodEndNanos == NO_PERIOD || context.getSiteTime().getPurgeNanos() > 0) {
             recordTime(context.getWallNanos());
         }
     }

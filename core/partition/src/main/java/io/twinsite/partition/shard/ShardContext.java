@@ -10,7 +10,6 @@ import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.feed.ChangeRing;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
@@ -109,12 +108,6 @@ public final class ShardContext {
 
     public SiteTime getSiteTime() {
         return siteTime;
-    }
-
-    /** Returns the timestamp below which tombstones may be purged. */
-    public long getTombstoneCutoffNanos() {
-        long cutoffNanos = siteTime.getPurgeNanos() - TimeUnit.NANOSECONDS.convert(settings.tombstoneRetention());
-        return Math.max(0, Math.min(cutoffNanos, siteTime.getFloorLimitNanos()));
     }
 
     /** Returns the running time, which a wrong wall clock does not move. */

@@ -15,12 +15,4 @@ public interface SiteTime {
     default long getPurgeNanos() {
         return getNanos();
     }
-
-    /**
-     * Returns the running time without its recent large forward steps. A partition-wide floor above it would outlive
-     * the correction of such a step.
-     */
-    default long getFloorLimitNanos() {
-        return getNanos();
-    }
 }

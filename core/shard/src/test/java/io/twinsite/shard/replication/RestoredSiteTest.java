@@ -268,7 +268,8 @@ class RestoredSiteTest {
         restored.forceRecovery();
         restored.writeDocument("purged", null);
         pair.waitUntilConverged();
-        pair.advanceTime(Duration.ofSeconds(5));
+        // The time that the restore lost looks like a clock step, and delays the purge.
+        pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
         assertThat(intact.readDocuments()).containsOnlyKeys("pallet");
         restored.restoreBackup(newerBackup);
         pair.waitUntilConverged();

@@ -3,7 +3,6 @@ package io.twinsite.simulation.check;
 import io.twinsite.model.Document;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Response;
-import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.simulation.workload.Operation;
@@ -61,10 +60,7 @@ final class ClockCorrection implements Invariant {
                 document.getStates().get(index - 1).version().timestamp());
         long timestamp = written.version().timestamp();
         Violation.checkThat(
-                timestamp >= minTimestamp - TOLERANCE_NANOS
-                        && (timestamp <= maxTimestamp + TOLERANCE_NANOS
-                                || mayBeAtPurgeFloor(
-                                        cluster.getGroup(operation.site(), operation.getKey()), timestamp)),
+                timestamp >= minTimestamp - TOLERANCE_NANOS && timestamp <= maxTimestamp + TOLERANCE_NANOS,
                 "rule 8: a wrong clock dated a write after its correction",
                 operation,
                 Duration.ofNanos(timestamp - minTimestamp));
@@ -98,22 +94,6 @@ final class ClockCorrection implements Invariant {
         onTimeElapsed(0);
         long lastFaultNanos = Math.max(lastNodeFaultNanos, cluster.getNetwork().getLastFaultNanos());
         return history.areBothSitesIntact() && timeNanos - lastFaultNanos >= SETTLING_DURATION.toNanos();
-    }
-
-    // A process that starts while both sites are ahead never saw the step, and may purge a tombstone from the future.
-    private boolean mayBeAtPurgeFloor(GroupId group, long timestamp) {
-        return timestamp
-                        <= SimulatedWallClock.toTrueWallNanos(
-                                        cluster.getScheduler().getNowNanos())
-                                + getMaxCommonOffsetNanos()
-                && cluster.getNodes().stream()
-                        .anyMatch(node -> node.getWallClock().hasStartedProcessAhead())
-                && history.listDocumentIds().stream()
-                        .filter(id -> cluster.getGroup(id.site(), id.key()).equals(group))
-                        .flatMap(id -> history.getDocument(id.site(), id.key()).getStates().stream())
-                        .anyMatch(state -> state.isDeleted()
-                                && state.version().timestamp() < timestamp
-                                && timestamp <= state.version().timestamp() + TOLERANCE_NANOS);
     }
 
     /** Returns the largest offset that a clock has had at each of the two sites. */

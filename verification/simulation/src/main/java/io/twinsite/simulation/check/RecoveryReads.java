@@ -1,6 +1,5 @@
 package io.twinsite.simulation.check;
 
-import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -12,6 +11,7 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.simulation.check.DocumentHistory.State;
 import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.simulation.workload.Operation;
 import java.time.Duration;
 import java.util.HashMap;
@@ -94,7 +94,8 @@ final class RecoveryReads implements Invariant {
     private void checkCas(Operation operation, long cas) {
         if (history.isLatestDisaster(Disaster.Kind.WIPE)) {
             long lossTimestamp = SimulatedWallClock.toTrueWallNanos(history.getDisasterNanos());
-            var forgottenStates = history.getDocument(operation.site(), operation.getKey()).getStates();
+            var forgottenStates =
+                    history.getDocument(operation.site(), operation.getKey()).getStates();
             Violation.checkThat(
                     forgottenStates.stream().noneMatch(state -> state.cas() > cas && state.cas() <= lossTimestamp),
                     "P2: a CAS decreased across the loss of a site's disks",

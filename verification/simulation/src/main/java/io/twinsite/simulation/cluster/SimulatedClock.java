@@ -5,9 +5,7 @@ import io.twinsite.model.NodeClock;
 /** One process's clocks. The monotonic origin differs on every boot. */
 record SimulatedClock(Scheduler scheduler, SimulatedNode node, long resolutionNanos, long originNanos, long startNanos)
         implements NodeClock {
-    SimulatedClock {
-        node.getWallClock().recordProcessStart();
-    }
+    SimulatedClock {}
 
     @Override
     public long getWallNanos() {

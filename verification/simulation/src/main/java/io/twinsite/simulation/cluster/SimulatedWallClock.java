@@ -8,7 +8,6 @@ public final class SimulatedWallClock {
     private long offsetNanos;
     private long maxOffsetNanos;
     private long lastStepNanos;
-    private boolean hasStartedProcessAhead;
 
     SimulatedWallClock(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -28,10 +27,6 @@ public final class SimulatedWallClock {
         return offsetNanos == 0 ? lastStepNanos : scheduler.getNowNanos();
     }
 
-    public boolean hasStartedProcessAhead() {
-        return hasStartedProcessAhead;
-    }
-
     long getNanos() {
         return toTrueWallNanos(scheduler.getNowNanos()) + offsetNanos;
     }
@@ -40,9 +35,5 @@ public final class SimulatedWallClock {
         offsetNanos += stepNanos;
         maxOffsetNanos = Math.max(maxOffsetNanos, offsetNanos);
         lastStepNanos = scheduler.getNowNanos();
-    }
-
-    void recordProcessStart() {
-        hasStartedProcessAhead |= offsetNanos > 0;
     }
 }
