@@ -8,8 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * One answer of {@code /v1/status}.
@@ -41,9 +39,12 @@ public record StatusSample(long offsetMillis, Map<String, Integer> leaderCounts,
                 .sum();
     }
 
+    /** Returns the alert that calls {@code node} unhealthy or unreachable. */
     Optional<Alert> findAlert(String node) {
-        Predicate<String> namesNode =
-                Pattern.compile("\\b" + Pattern.quote(node) + "\\b").asPredicate();
-        return alerts.stream().filter(alert -> namesNode.test(alert.message())).findFirst();
+        return alerts.stream()
+                .filter(alert ->
+                        alert.cause() == Alert.Cause.NODE_UNHEALTHY || alert.cause() == Alert.Cause.NODE_UNREACHABLE)
+                .filter(alert -> alert.message().startsWith(node + " "))
+                .findFirst();
     }
 }

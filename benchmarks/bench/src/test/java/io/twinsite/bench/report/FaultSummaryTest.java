@@ -55,6 +55,16 @@ class FaultSummaryTest {
         assertThat(summary.alert()).isNull();
     }
 
+    @Test
+    void ignoresUnrelatedAlertsThatMentionTheNode() {
+        var alerts = List.of(
+                new Alert(Alert.Cause.DISK_LOW, "east", "the disk of east-1 is filling"),
+                new Alert(Alert.Cause.NODE_UNHEALTHY, "west", "west-1 is unhealthy: first_node=east-1"));
+
+        assertThat(summarizeSamples(new StatusSample(3_500, Map.of(), alerts)).alert())
+                .isNull();
+    }
+
     private static FaultSummary summarizeSamples(StatusSample... samples) {
         return FaultSummary.fromTimeline(new Timeline(0, List.of(), List.of(samples), FAULT), FAULT);
     }

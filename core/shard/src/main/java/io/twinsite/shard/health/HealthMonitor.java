@@ -78,7 +78,8 @@ public final class HealthMonitor {
         if (clusterVersion.isActive(ClusterVersion.V2)) {
             prober.sendProbes(latencies);
         }
-        var rules = new HealthRules(self, latencies, prober.listUnreachableNodes(), prober.listRecentReplies());
+        var rules = new HealthRules(
+                self, latencies, prober.listUnreachableNodes(), prober.listRecentReplies(), prober.listConfirmations());
         filters.forEach((reason, filter) -> {
             Optional<String> description = evaluateRule(rules, reason, filter.isActive());
             filter.recordObservation(description.isPresent(), Math.min(elapsedNanos, MAX_COUNTED_INTERVAL_NANOS));

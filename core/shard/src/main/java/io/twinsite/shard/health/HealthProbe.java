@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param sentNanos the requester's monotonic time, which the reply repeats
  * @param latencies those of the frame's sender
- * @param nodes in a request, the nodes that the requester cannot reach; in a reply, those of them to which the replier
+ * @param nodes in a request, the nodes that the requester cannot reach; in a reply, some of them to which the replier
  *     has a stable path
  */
 record HealthProbe(boolean isReply, long sentNanos, Latencies latencies, List<NodeId> nodes) {

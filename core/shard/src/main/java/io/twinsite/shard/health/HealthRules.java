@@ -12,8 +12,15 @@ import java.util.function.ToLongFunction;
  * condition that most nodes share is none.
  *
  * @param replies the recent replies of the site's other nodes
+ * @param confirmations for each of a few peers, those of {@code unreachableNodes} that it reaches
  */
-record HealthRules(NodeId self, Latencies latencies, List<NodeId> unreachableNodes, List<HealthProbe> replies) {
+record HealthRules(
+        NodeId self,
+        Latencies latencies,
+        List<NodeId> unreachableNodes,
+        List<HealthProbe> replies,
+        List<List<NodeId>> confirmations) {
+    static final int MIN_CUT_PEER_COUNT = 2;
     static final long SYNC_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long DELAY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int OUTLIER_FACTOR = 4;
@@ -48,7 +55,7 @@ record HealthRules(NodeId self, Latencies latencies, List<NodeId> unreachableNod
 
     /** One broken path within a site delays no commit, and does not show which of its ends is at fault. */
     Optional<String> findCutFromPeers() {
-        return findCut(node -> node.site() == self.site(), 2);
+        return findCut(node -> node.site() == self.site(), MIN_CUT_PEER_COUNT);
     }
 
     /** One broken path between the sites stops the streams between the leaders at its ends. */
@@ -82,11 +89,7 @@ record HealthRules(NodeId self, Latencies latencies, List<NodeId> unreachableNod
     }
 
     private boolean isReachedByPeers(NodeId node) {
-        return 2
-                        * replies.stream()
-                                .filter(reply -> reply.nodes().contains(node))
-                                .count()
-                > replies.size();
+        return 2 * confirmations.stream().filter(nodes -> nodes.contains(node)).count() > confirmations.size();
     }
 
     private Optional<String> findCut(Predicate<NodeId> isCounted, int minNodeCount) {

@@ -19,7 +19,7 @@ final class PeerPath {
     private long firstUnansweredCheck = NEVER;
     private long reachableSinceCheck = NEVER;
     private long lastReplyCheck;
-    private boolean isSuspectedByPeer;
+    private boolean isDisputed;
     private @Nullable HealthProbe lastReply;
 
     PeerPath(NodeId node) {
@@ -28,7 +28,7 @@ final class PeerPath {
 
     void recordProbe(long checkNumber) {
         lastProbeCheck = checkNumber;
-        isSuspectedByPeer = false;
+        isDisputed = false;
         firstUnansweredCheck = Math.min(firstUnansweredCheck, checkNumber);
     }
 
@@ -41,17 +41,22 @@ final class PeerPath {
         lastReply = reply;
     }
 
-    /** Notes that a peer cannot reach the node. */
-    void recordPeerSuspicion() {
-        isSuspectedByPeer = true;
+    /** Notes that this node and a peer disagree on whether the node is reachable. */
+    void recordDisagreement() {
+        isDisputed = true;
+    }
+
+    long getFirstUnansweredCheck() {
+        return firstUnansweredCheck;
     }
 
     long getLastProbeCheck() {
         return lastProbeCheck;
     }
 
-    boolean isSuspected(long checkNumber) {
-        return isSuspectedByPeer || checkNumber - firstUnansweredCheck >= OVERDUE_CHECK_COUNT;
+    /** Returns whether the next probe must not wait for the rotation. */
+    boolean isProbeUrgent(long checkNumber) {
+        return isDisputed || (checkNumber - firstUnansweredCheck >= OVERDUE_CHECK_COUNT && !isUnreachable(checkNumber));
     }
 
     boolean isUnreachable(long checkNumber) {

@@ -5,16 +5,20 @@ import io.twinsite.model.Site;
 import io.twinsite.shard.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Probes the nodes of both sites in rotation, so that the traffic does not grow with the cluster, and answers their probes. */
 final class PeerProber {
     private static final int REACHABLE_PROBES_PER_SITE = 2;
+    private static final int WITNESS_COUNT = 3;
     private static final long NO_REPLY = Long.MAX_VALUE;
 
     private final NodeId self;
@@ -52,15 +56,7 @@ final class PeerProber {
     }
 
     void answerProbe(NodeId sender, HealthProbe request, Latencies latencies) {
-        var stableNodes = new ArrayList<NodeId>();
-        for (NodeId node : request.nodes()) {
-            PeerPath path = paths.get(node);
-            if (sender.site() == self.site() && path != null && path.isStable(checkNumber)) {
-                stableNodes.add(node);
-                // If the node has failed, this one must notice that before the sender counts itself as cut off.
-                path.recordPeerSuspicion();
-            }
-        }
+        List<NodeId> stableNodes = sender.site() == self.site() ? confirmPaths(request.nodes()) : List.of();
         transport.accept(sender, new HealthProbe(true, request.sentNanos(), latencies, stableNodes).encode());
     }
 
@@ -74,6 +70,7 @@ final class PeerProber {
         path.recordReply(reply, checkNumber);
         if (sender.site() == self.site()) {
             minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - reply.sentNanos());
+            reply.nodes().stream().map(paths::get).filter(Objects::nonNull).forEach(PeerPath::recordDisagreement);
         }
     }
 
@@ -84,9 +81,11 @@ final class PeerProber {
         return roundTripNanos == NO_REPLY ? OptionalLong.empty() : OptionalLong.of(roundTripNanos);
     }
 
+    /** Lists the longest unreachable node first, so that witnesses keep checking the same ones as the list grows. */
     List<NodeId> listUnreachableNodes() {
         return paths.values().stream()
                 .filter(path -> path.isUnreachable(checkNumber))
+                .sorted(Comparator.comparingLong(PeerPath::getFirstUnansweredCheck))
                 .map(path -> path.node)
                 .toList();
     }
@@ -98,8 +97,48 @@ final class PeerProber {
                 .toList();
     }
 
-    /** Selects the suspected nodes, and the least recently probed of the reachable and of the unreachable ones. */
+    /** Returns what each witness has recently confirmed of this node's unreachable nodes. */
+    List<List<NodeId>> listConfirmations() {
+        return selectWitnesses().stream()
+                .map(path -> path.findRecentReply(checkNumber)
+                        .map(HealthProbe::nodes)
+                        .orElse(List.of()))
+                .toList();
+    }
+
+    /** Probes the first few stable paths to {@code nodes} of each site again, and returns those that answered recently. */
+    private List<NodeId> confirmPaths(List<NodeId> nodes) {
+        var confirmedNodes = new ArrayList<NodeId>();
+        var countsBySite = new EnumMap<Site, Integer>(Site.class);
+        for (NodeId node : nodes) {
+            PeerPath path = paths.get(node);
+            if (path != null
+                    && path.isStable(checkNumber)
+                    && countsBySite.merge(node.site(), 1, Integer::sum) <= HealthRules.MIN_CUT_PEER_COUNT) {
+                path.recordDisagreement();
+                path.findRecentReply(checkNumber).ifPresent(_ -> confirmedNodes.add(node));
+            }
+        }
+        return confirmedNodes;
+    }
+
+    /** Selects the peers that are asked about unreachable nodes in every check. They are spread over the site. */
+    private List<PeerPath> selectWitnesses() {
+        if (listUnreachableNodes().isEmpty()) {
+            return List.of();
+        }
+        List<PeerPath> peers = streamPaths(self.site())
+                .filter(path -> !path.isUnreachable(checkNumber))
+                .toList();
+        int witnessCount = Math.min(WITNESS_COUNT, peers.size());
+        return IntStream.range(0, witnessCount)
+                .mapToObj(index -> peers.get((self.number() + index * peers.size() / witnessCount) % peers.size()))
+                .toList();
+    }
+
+    /** Selects the urgent probes, and the least recently probed of the other reachable and unreachable nodes. */
     private List<PeerPath> selectTargets(Site site) {
+        List<PeerPath> witnesses = site == self.site() ? selectWitnesses() : List.of();
         var targets = new ArrayList<PeerPath>();
         int reachableCount = 0;
         int unreachableCount = 0;
@@ -107,10 +146,11 @@ final class PeerProber {
         Comparator<PeerPath> order = Comparator.comparingLong(PeerPath::getLastProbeCheck)
                 .thenComparing(path -> path.node.number() <= self.number());
         for (PeerPath path : streamPaths(site).sorted(order).toList()) {
-            boolean isSelected = path.isUnreachable(checkNumber)
-                    ? unreachableCount++ == 0
-                    : path.isSuspected(checkNumber) || reachableCount++ < REACHABLE_PROBES_PER_SITE;
-            if (isSelected) {
+            if (path.isProbeUrgent(checkNumber)
+                    || witnesses.contains(path)
+                    || (path.isUnreachable(checkNumber)
+                            ? unreachableCount++ == 0
+                            : reachableCount++ < REACHABLE_PROBES_PER_SITE)) {
                 targets.add(path);
             }
         }
