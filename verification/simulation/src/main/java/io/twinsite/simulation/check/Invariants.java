@@ -22,7 +22,7 @@ public final class Invariants implements Invariant {
         invariants = List.of(
                 new RaftSafety(history),
                 history,
-                new Linearizability(history),
+                new Linearizability(cluster, history),
                 new MonotonicVersions(history),
                 new WriteOutcomes(cluster, history),
                 new ExactlyOneVerdict(cluster, history),

@@ -8,20 +8,71 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.raft.GroupStatus;
 import io.twinsite.simulation.check.DocumentHistory.State;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;
+import java.util.ArrayList;
 import java.util.List;
 
 /** P2: every response agrees with a state that was current while its request was in progress. */
 final class Linearizability implements Invariant {
+    private final SimulatedCluster cluster;
     private final CommitHistory history;
+    private final List<EarlyAnswer> earlyAnswers = new ArrayList<>();
 
-    Linearizability(CommitHistory history) {
+    /** A former leader answers from its commit index, which can be ahead of every state machine and so of the history. */
+    private record EarlyAnswer(Operation operation, GroupId group, long commitIndex) {}
+
+    Linearizability(SimulatedCluster cluster, CommitHistory history) {
+        this.cluster = cluster;
         this.history = history;
     }
 
     @Override
     public void onOperationCompleted(Operation operation) {
+        try {
+            checkOperation(operation);
+        } catch (Violation violation) {
+            var group = cluster.getGroup(operation.site(), operation.getKey());
+            var statuses = cluster.listReplicas(group).stream()
+                    .map(Replica::getRaftStatus)
+                    .toList();
+            long commitIndex =
+                    statuses.stream().mapToLong(GroupStatus::commitIndex).max().orElseThrow(() -> violation);
+            if (operation.request() instanceof Request.Get
+                    || statuses.stream().anyMatch(status -> status.appliedIndex() >= commitIndex)) {
+                throw violation;
+            }
+            earlyAnswers.add(new EarlyAnswer(operation, group, commitIndex));
+        }
+    }
+
+    @Override
+    public void onEntriesApplied(Replica replica) {
+        for (var answer : List.copyOf(earlyAnswers)) {
+            if (answer.group().equals(replica.group())
+                    && replica.getRaftStatus().appliedIndex() >= answer.commitIndex()) {
+                earlyAnswers.remove(answer);
+                var early = answer.operation();
+                checkOperation(new Operation(
+                        early.site(),
+                        early.request(),
+                        early.startNanos(),
+                        cluster.getScheduler().getNowNanos(),
+                        early.response()));
+            }
+        }
+    }
+
+    @Override
+    public void onQuiescence() {
+        earlyAnswers.forEach(answer -> checkOperation(answer.operation()));
+    }
+
+    private void checkOperation(Operation operation) {
         if (!history.isIntact(operation.site())) {
             return;
         }
