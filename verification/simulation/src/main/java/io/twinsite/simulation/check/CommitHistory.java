@@ -11,10 +11,12 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.storage.DamagedPartitionException;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ final class CommitHistory implements Invariant {
     private final Scheduler scheduler;
     private final Map<GroupId, Positions> positionsByGroup = new HashMap<>();
     private final Map<DocumentId, DocumentHistory> documents = new LinkedHashMap<>();
+    private final Set<Site> sitesWithDisaster = EnumSet.noneOf(Site.class);
     private @Nullable Disaster latestDisaster;
     private long disasterNanos;
 
@@ -40,6 +43,7 @@ final class CommitHistory implements Invariant {
 
     void recordDisaster(Disaster disaster) {
         latestDisaster = disaster;
+        sitesWithDisaster.add(disaster.site());
         disasterNanos = scheduler.getNowNanos();
     }
 
@@ -54,7 +58,7 @@ final class CommitHistory implements Invariant {
 
     /** Returns whether {@code site} has never gone backward; only then is its history recorded. */
     boolean isIntact(Site site) {
-        return latestDisaster == null || site != latestDisaster.site();
+        return !sitesWithDisaster.contains(site);
     }
 
     boolean areBothSitesIntact() {

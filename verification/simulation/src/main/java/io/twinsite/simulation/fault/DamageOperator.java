@@ -1,0 +1,80 @@
+package io.twinsite.simulation.fault;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.raft.GroupStatus.BlockedCause;
+import io.twinsite.raft.RecoveryEpochs;
+import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.RecoveryPlanner;
+import io.twinsite.simulation.cluster.Disaster;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Acts as the operator, after the faults have ended, in the two cases of damage that no node may decide by itself. */
+record DamageOperator(SimulatedCluster cluster, PlacementFaults placement, Consumer<Disaster> disasterListener) {
+    private static final Duration INSPECTION_INTERVAL = Duration.ofSeconds(8);
+
+    void scheduleInspection() {
+        cluster.getScheduler().scheduleAfter(INSPECTION_INTERVAL.toNanos(), () -> {
+            for (Site site : Site.values()) {
+                RecoveryPlanner.planRecovery(cluster.collectReplicas(site), node -> "rack-" + node)
+                        .forEach(order -> recoverIfCommitIsUndecidable(site, order));
+            }
+            cluster.getGroups().forEach(group -> cluster.findLeader(group).ifPresent(this::acceptLosses));
+            scheduleInspection();
+        });
+    }
+
+    /** Restarted voters wait for the entries of a damaged log, because their disks may be old. */
+    private void recoverIfCommitIsUndecidable(Site site, PlacementOrder order) {
+        List<Replica> replicas = cluster.listReplicas(new GroupId(site, order.partition()));
+        boolean hasDamagedLog = replicas.stream()
+                .anyMatch(replica ->
+                        replica.node().getDisks().hasFlippedBit() && isBlockedBy(replica, BlockedCause.DATA_DAMAGED));
+        if (!hasDamagedLog
+                || replicas.stream().noneMatch(replica -> isBlockedBy(replica, BlockedCause.LOG_INCOMPLETE))) {
+            return;
+        }
+        // No fault here makes a second disk old. A recovery that would drop an applied entry must fail the run.
+        long appliedIndex = replicas.stream()
+                .map(Replica::getRaftStatus)
+                .mapToLong(GroupStatus::appliedIndex)
+                .max()
+                .orElseThrow();
+        if (replicas.stream()
+                .anyMatch(replica -> replica.node().getId().number() == order.node()
+                        && replica.getRaftStatus().lastIndex() < appliedIndex)) {
+            return;
+        }
+        cluster.getScheduler().addCoverage("recovery.undecidable_commits", 1);
+        disasterListener.accept(new Disaster(site, Disaster.Kind.PARTIAL));
+        placement.executeOrder(site, order);
+    }
+
+    private static boolean isBlockedBy(Replica replica, BlockedCause cause) {
+        return replica.getRaftStatus().blockedCause() == cause;
+    }
+
+    /** Only a forced recovery may lose a document, by discarding the copies of a record that is damaged on the survivor. */
+    private void acceptLosses(Replica leader) {
+        long term = leader.getRaftStatus().term();
+        if (RecoveryEpochs.getElectionCount(term) == term) {
+            return;
+        }
+        for (var lost : leader.getShard().getRecordRepairer().getStatus().lostDocuments()) {
+            Key key = lost.key();
+            if (key != null
+                    && lost.partition() == leader.group().partition()
+                    && lost.silentNodes().isEmpty()) {
+                cluster.getScheduler().addCoverage("recovery.accepted_losses", 1);
+                leader.process()
+                        .deliverInput(lost.partition(), _ -> leader.partition().acceptLoss(key, _ -> {}));
+            }
+        }
+    }
+}
