@@ -10,6 +10,7 @@
   <modules>
     <module>core/model</module>
     <module>core/files</module>
+    <module>core/scheduler</module>
     <module>core/raft</module>
     <module>core/storage</module>
     <module>core/storage-testing</module>

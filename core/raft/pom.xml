@@ -16,5 +16,10 @@
       <artifactId>twinsite-model</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.twinsite</groupId>
+      <artifactId>twinsite-scheduler</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Enforces the module dependency table, and that the modules which the simulator runs are deterministic. */
 class ArchitectureTest {
-    private static final String DETERMINISTIC_MODULES = "model raft partition replicator shard";
+    private static final String DETERMINISTIC_MODULES = "model scheduler raft partition replicator shard";
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile("""
             java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode).*
             | java\\.time\\.\\w+\\.now\\(\\)
@@ -35,13 +35,14 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             model      | model
             files      | files
-            raft       | model
+            scheduler  | scheduler
+            raft       | model scheduler
             storage    | model files
-            partition  | model raft storage
-            replicator | model
-            shard      | model raft storage partition replicator
+            partition  | model scheduler raft storage
+            replicator | model scheduler
+            shard      | model scheduler raft storage partition replicator
             protocol   | model files
-            server     | model files raft storage partition replicator shard protocol
+            server     | model scheduler files raft storage partition replicator shard protocol
             tools      | model files protocol
             bench      | model files protocol tools
             """)

@@ -1,0 +1,64 @@
+package io.twinsite.scheduler;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Gives each {@link WorkClass} a time slice per turn: its share of a recent turn's duration, or a short minimum.
+ *
+ * <p>A class with a backlog causes further turns, so it takes all idle time in short slices. As the load lengthens the
+ * turns, its slices grow with them, so no load can starve it (journal/scheduler.md).
+ */
+public final class ShardScheduler {
+    /** Slices stop growing here, so that turns stay well below the election timeout. */
+    private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The weight of a turn in the average is the inverse of this, so that one pause does not cause a second. */
+    private static final int SMOOTHING_TURN_COUNT = 8;
+
+    private final WorkQueue[] queues;
+    private final Map<WorkClass, WorkQueue> queuesByClass = new EnumMap<>(WorkClass.class);
+    private long averageTurnNanos;
+
+    public ShardScheduler(LongSupplier monotonicClock) {
+        for (WorkClass workClass : WorkClass.values()) {
+            queuesByClass.put(workClass, new WorkQueue(workClass, monotonicClock));
+        }
+        queues = queuesByClass.values().toArray(WorkQueue[]::new);
+    }
+
+    public WorkQueue getQueue(WorkClass workClass) {
+        return Objects.requireNonNull(queuesByClass.get(workClass));
+    }
+
+    /** Runs each class's tasks for the rest of its slice, and starts the next slices. Call it once per turn. */
+    public void runTasks() {
+        for (WorkQueue queue : queues) {
+            queue.runTasks();
+            queue.renewSlice(averageTurnNanos);
+        }
+    }
+
+    /** Records the time from a turn's first input, or from the turn that left it work, to the end of its flush. */
+    public void recordTurn(long durationNanos) {
+        averageTurnNanos += (Math.min(durationNanos, MAX_TURN_NANOS) - averageTurnNanos) / SMOOTHING_TURN_COUNT;
+    }
+
+    /** Returns the moving average of the turns' durations, which is the estimate of the thread's load. */
+    public long getAverageTurnNanos() {
+        return averageTurnNanos;
+    }
+
+    /** Returns whether another turn should follow without waiting for input. */
+    public boolean hasPendingWork() {
+        for (WorkQueue queue : queues) {
+            if (queue.isWaitingForSlice()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
