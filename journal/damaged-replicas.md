@@ -8,6 +8,6 @@
 
 **What failed.** A damaged candidate never won at first, because a granted pre-vote removed the report that justified its campaign.
 
-After a restart of every replica, the reported commit indexes fall back to the log bases, so no report may confirm the membership after a gap. If that replica had the longest log, the others waited for it forever (seeds 106345 and 108193). It now leaves the log floor, as a replica that lacks an entry does. Reporting the applied index as committed would not suffice: in 108193 only the replica with the gap had applied the lost entry.
+After a restart of every replica, the reported commit indexes fall back to the log bases, so no report may confirm the membership after a gap. If that replica had the longest log, the others waited for it forever (seeds 106345 and 108193). It then left the log floor, which [proved unsafe](replacing-replicas.md). Reporting the applied index as committed would not suffice: in 108193 only the replica with the gap had applied the lost entry.
 
 Damage in RocksDB is the subject of [partition-repair.md](partition-repair.md).

@@ -37,6 +37,11 @@ with an overdue backlog takes the stream down to that level.
 The simulated reserve is 1 MiB, so that test scales down the link, a follower's window and snapshot chunks. With the defaults, one turn delivers more
 than the reserve, and flushes wait for space indefinitely.
 
+Two sites that both start below half the reserve exchange nothing. That is a margin, not physics: the lower half covers
+the writes that a node may hold unflushed, and a flush that finds no space cannot commit the trims that would free some.
+Deletes at one site restart both. With a link of one reserve per second, that test ended in such a flush in one of two
+runs; with an eighth of it, in none of 12.
+
 ## Refusals at the other site
 
 While east was full, west refused 434 of 7,000 puts of 200 KB as overloaded; with room at east it refused none. An unshipped write counted twice

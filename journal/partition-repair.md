@@ -71,7 +71,7 @@ Staging a snapshot beside the old state doubles an import's writes and space. In
 intact, current copy. The first version of that argument was wrong: a *stale* replica may hold the last intact copy of a
 cold record, if the leader's is damaged and the third disk was replaced. The leader now reads its whole state before any
 snapshot that replaces data, at the cost of a second read. What remains is new damage on the leader during the transfer
-while the third replica is also unusable.
+while the third replica is also unusable. Imports are now [staged](replacing-replicas.md).
 
 ## What tests and review found
 
