@@ -49,8 +49,10 @@ public interface PartitionStorage {
     /** Clears the partition and starts filling it from a snapshot. An unfinished import needs no cleanup. */
     SnapshotImport beginImport();
 
-    /** Records, durably with the next flush, that the state is unusable until {@link #clear} or an import. */
+    /** Records, durably with the next flush, that the state is unusable until its repair, {@link #clear} or an import. */
     void markDamaged(String cause);
+
+    RangeRepair getRangeRepair();
 
     /** Removes everything, and resets the applied and durable indexes to 0. */
     void clear();

@@ -1,9 +1,11 @@
 package io.twinsite.storage.memory;
 
 import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.logstructured.EngineEnvironment;
 import io.twinsite.storage.segment.SegmentDisk;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     private final List<Throwable> blockingReads = new ArrayList<>();
     private long clockOffsetNanos;
     private long prefetchCount;
+    private @Nullable Path scrubProgressFile;
     private boolean isInTask;
     private boolean isStopped;
     private boolean isPaused;
@@ -106,6 +109,16 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         disks.segmentDisk().removeAllMappings();
         disks.segmentDisk().setWaitListener(this::preemptTask);
         return disks.segmentDisk();
+    }
+
+    /** Makes the scrub keep its progress in the real {@code file}. Call it before opening the engine. */
+    public void setScrubProgressFile(Path file) {
+        scrubProgressFile = file;
+    }
+
+    @Override
+    public ScrubTracker createScrubTracker() {
+        return new ScrubTracker(this, scrubProgressFile);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.twinsite.storage.memory;
 
 import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.TableRecord;
+import io.twinsite.storage.keyvalue.KeyRangeSet;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.keyvalue.PartitionDamage;
@@ -27,6 +29,7 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
     private final PartitionDamage damage = new PartitionDamage();
+    private final KeyRangeSet lostRanges = new KeyRangeSet();
 
     /** The listener of each value that was evicted and not read since. Shared with the snapshots. */
     private IdentityHashMap<byte[], LongConsumer> evictedValues = new IdentityHashMap<>();
@@ -57,11 +60,12 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     }
 
     public synchronized boolean hasDamagedValue() {
-        return values.containsValue(DAMAGED);
+        return values.containsValue(DAMAGED) || !lostRanges.isEmpty();
     }
 
     /** Reports every damaged value, as a pass of the scrub does. */
     public synchronized void scrubValues() {
+        lostRanges.reportRanges(damage);
         values.forEach((key, value) -> damage.runOrRecordDamage(() -> {
             var _ = verifyValue(key, value);
         }));
@@ -73,12 +77,41 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
 
     @Override
     public synchronized byte @Nullable [] getValue(byte[] key) {
+        lostRanges.throwIfContained(key);
         byte[] value = values.get(key);
         return value == null ? null : readValue(key, value);
     }
 
     @Override
     public Cursor openCursor(byte[] fromKey, byte[] toKey) {
+        return lostRanges.openGuardedCursor(fromKey, toKey, this::openUnguardedCursor);
+    }
+
+    /** Also removes the partition's damaged values, as the copy of a damaged database does. */
+    @Override
+    public synchronized List<KeyRange> listLostRanges(int partition) {
+        KeyRange bounds = KeySpace.getPartitionBounds(partition);
+        for (byte[] key :
+                List.copyOf(values.subMap(bounds.fromKey(), bounds.toKey()).keySet())) {
+            if (values.remove(key, DAMAGED)) {
+                byte[] fromKey = key;
+                if (KeySpace.getSpaceId(key) == KeySpace.MUTATIONS) {
+                    byte[] startKey = KeySpace.ofKey(key).getStartKey();
+                    var earlierChunks = values.subMap(startKey, key);
+                    fromKey = earlierChunks.isEmpty() ? startKey : KeySpace.getNextKey(earlierChunks.lastKey());
+                }
+                lostRanges.addRange(new KeyRange(fromKey, KeySpace.getNextKey(key)));
+            }
+        }
+        return lostRanges.listRanges(bounds);
+    }
+
+    @Override
+    public void acceptLoss(KeyRange range) {
+        var _ = lostRanges.removeRange(range);
+    }
+
+    private Cursor openUnguardedCursor(byte[] fromKey, byte[] toKey) {
         return new Cursor() {
             private byte[] nextKey = fromKey;
 
@@ -120,6 +153,7 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     @Override
     public void deleteRange(byte[] fromKey, byte[] toKey) {
         values.subMap(fromKey, toKey).clear();
+        acceptLoss(new KeyRange(fromKey, toKey));
     }
 
     @Override
@@ -173,9 +207,10 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
         return verifyValue(key, value);
     }
 
-    private static MemoryKeyValueStore copyValues(SortedMap<byte[], byte[]> source) {
+    private MemoryKeyValueStore copyValues(SortedMap<byte[], byte[]> source) {
         var copy = new MemoryKeyValueStore();
         copy.values.putAll(source);
+        lostRanges.listRanges().forEach(copy.lostRanges::addRange);
         return copy;
     }
 

@@ -5,6 +5,7 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.RangeRepair;
 import io.twinsite.storage.SnapshotExport;
 import io.twinsite.storage.SnapshotImport;
 import io.twinsite.storage.keyvalue.KeySpace;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Combines a partition's components, and flushes them together with its applied index and header. */
 final class BufferedPartition implements PartitionStorage {
     private static final byte[] NO_HEADER = {};
+    private static final int DAMAGED_MARK = 1;
+    private static final int INCONSISTENT_MARK = 2;
 
     private final int partition;
     private final BufferedShard shard;
@@ -27,6 +30,7 @@ final class BufferedPartition implements PartitionStorage {
     private final DocumentBackend.Documents documents;
     private final BufferedTable spilledMutations;
     private final BufferedMutationLog mutationLog;
+    private final BufferedRangeRepair rangeRepair;
     private final BufferedTable[] tables = new BufferedTable[TABLE_COUNT];
     private final List<BufferedComponent> components = new ArrayList<>();
 
@@ -40,6 +44,12 @@ final class BufferedPartition implements PartitionStorage {
     private long appliedIndex;
     private long frozenIndex;
     private long durableIndex;
+
+    /** The stored state of a partition that was damaged at the start, and appears empty until it resumes. */
+    private @Nullable SuspendedState suspendedState;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record SuspendedState(long appliedIndex, byte[] header) {}
 
     BufferedPartition(
             int partition,
@@ -59,6 +69,9 @@ final class BufferedPartition implements PartitionStorage {
         this.spilledMutations = new BufferedTable(mutationSpace, reader, unflushedBytes);
         this.mutationLog = new BufferedMutationLog(mutationSpace, spilledMutations, unflushedBytes);
         Arrays.setAll(tables, tableId -> new BufferedTable(new KeySpace(partition, tableId), reader, unflushedBytes));
+        this.rangeRepair = new BufferedRangeRepair(this, store, mutationSpace, spilledMutations);
+        // A repair deletes its ranges, so it precedes the other changes of its flush.
+        components.add(rangeRepair);
         components.addAll(Arrays.asList(tables));
         components.add(documents);
         components.add(mutationLog);
@@ -123,6 +136,11 @@ final class BufferedPartition implements PartitionStorage {
     }
 
     @Override
+    public RangeRepair getRangeRepair() {
+        return rangeRepair;
+    }
+
+    @Override
     public void markDamaged(String cause) {
         if (!shard.isDamaged(partition)) {
             shard.addDamage(partition, cause);
@@ -153,6 +171,7 @@ final class BufferedPartition implements PartitionStorage {
 
     /** Replaces the applied index and the header, and ends an import. */
     void installState(long newAppliedIndex, byte[] newHeader) {
+        suspendedState = null;
         appliedIndex = newAppliedIndex;
         header = newHeader;
         isHeaderStale = false;
@@ -167,6 +186,21 @@ final class BufferedPartition implements PartitionStorage {
         }
     }
 
+    /** Returns the applied index of the stored records, even if they are damaged, or 0 if it is unknown. */
+    long getRetainedIndex() {
+        return suspendedState == null ? appliedIndex : suspendedState.appliedIndex();
+    }
+
+    void resumeState() {
+        shard.removeDamage(partition);
+        installState(getRetainedIndex(), getRetainedHeader());
+        shard.requestFlush();
+    }
+
+    private byte[] getRetainedHeader() {
+        return suspendedState == null ? getHeader() : suspendedState.header();
+    }
+
     void markDirty() {
         isDirty = true;
         shard.markDirty();
@@ -175,7 +209,7 @@ final class BufferedPartition implements PartitionStorage {
     /** Restores the state of the last flush, unless it is damaged. Discards an import that a crash interrupted. */
     void loadState() {
         try {
-            byte[] state = shard.isDamaged(partition) ? null : store.getValue(stateKey);
+            byte[] state = store.getValue(stateKey);
             if (state != null) {
                 readState(new ByteReader(state));
             }
@@ -190,7 +224,11 @@ final class BufferedPartition implements PartitionStorage {
         long storedIndex = reader.readVarLong();
         byte[] storedHeader = reader.readBytes();
         mutationLog.readState(reader);
-        if (reader.hasRemaining()) {
+        if (reader.hasRemaining() || shard.isDamaged(partition)) {
+            suspendedState = new SuspendedState(storedIndex, storedHeader);
+            if (reader.hasRemaining() && reader.readByte() == INCONSISTENT_MARK) {
+                rangeRepair.markInconsistent();
+            }
             shard.addDamage(partition, "an earlier run found damage: partition=" + partition);
         } else if (isIncomplete) {
             clear();
@@ -215,12 +253,13 @@ final class BufferedPartition implements PartitionStorage {
         }
         components.forEach(component -> component.freezeChanges(flush));
         var writer = new ByteWriter();
-        writer.writeBoolean(isImporting || shard.isDamaged(partition));
-        writer.writeVarLong(appliedIndex);
-        writer.writeBytes(getHeader());
+        boolean isUnusable = shard.isDamaged(partition) || rangeRepair.isInconsistent();
+        writer.writeBoolean(isImporting || isUnusable);
+        writer.writeVarLong(getRetainedIndex());
+        writer.writeBytes(getRetainedHeader());
         mutationLog.writeState(writer);
-        if (shard.isDamaged(partition)) {
-            writer.writeBoolean(true);
+        if (isUnusable) {
+            writer.writeByte(rangeRepair.isInconsistent() ? INCONSISTENT_MARK : DAMAGED_MARK);
         }
         flush.add(new FrozenChanges(
                 batch -> batch.putValue(stateKey, writer.toByteArray()), () -> durableIndex = frozenIndex));

@@ -34,6 +34,14 @@ public interface DocumentBackend {
 
         /** Makes {@code key}, which must be absent, exist with a record that reads as damaged. */
         void putDamagedRecord(Key key);
+
+        /** Returns whether memory holds everything that these documents keep in the store. */
+        default boolean canRewriteIndex() {
+            return false;
+        }
+
+        /** Writes all of that again with the next flush. Requires {@link #canRewriteIndex}. */
+        default void rewriteIndex() {}
     }
 
     /** A point-in-time view of one partition's documents. */

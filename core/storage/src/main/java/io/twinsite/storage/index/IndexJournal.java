@@ -133,6 +133,15 @@ final class IndexJournal {
         firstChunkNumber = openChunkNumber;
     }
 
+    /** Replaces every stored row with a checkpoint of {@code slices}. */
+    void rewriteRows(IndexSlice[] slices) {
+        clear();
+        for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
+            checkpointSlice(sliceIndex, slices[sliceIndex]);
+        }
+        closeChunk();
+    }
+
     private void closeChunk() {
         byte[] chunk = new byte[openChunk.position()];
         openChunk.get(0, chunk);

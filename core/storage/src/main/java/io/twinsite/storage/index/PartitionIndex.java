@@ -59,6 +59,11 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return isLost;
     }
 
+    /** Persists the whole index again with the next flush. */
+    public synchronized void rewriteJournal() {
+        journal.rewriteRows(slices);
+    }
+
     public DamagedPositions getDamagedPositions() {
         return damagedPositions;
     }

@@ -1,5 +1,6 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -37,6 +38,23 @@ public record KeySpace(int partition, int spaceId) {
     /** Returns the number that {@link #createKey(long)} encoded. */
     public static long getNumber(byte[] key) {
         return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
+    }
+
+    /** Returns the lowest key above {@code key} that its key space can hold. */
+    public static byte[] getNextKey(byte[] key) {
+        return getSpaceId(key) == MUTATIONS
+                ? ofKey(key).createKey(getNumber(key) + 1)
+                : Arrays.copyOf(key, key.length + 1);
+    }
+
+    /** Returns the bounds of all key spaces of {@code partition}. */
+    public static KeyRange getPartitionBounds(int partition) {
+        return new KeyRange(
+                new KeySpace(partition, 0).getStartKey(), new KeySpace(partition, PARTITION_SPACE_COUNT).getStartKey());
+    }
+
+    public KeyRange getRange() {
+        return new KeyRange(getStartKey(), getEndKey());
     }
 
     public byte[] createKey(byte[] suffix) {

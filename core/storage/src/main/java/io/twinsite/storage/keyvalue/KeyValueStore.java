@@ -1,7 +1,10 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.ScrubProgress;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A thread-safe, durable, ordered map. */
 public interface KeyValueStore extends KeyValueReader, AutoCloseable {
@@ -13,6 +16,13 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
     /** Returns the damage that no read of a shard has reported. */
     PartitionDamage getDamage();
+
+    /**
+     * Lists the ranges from which {@code partition} may lack records, or returns null until the extent of some damage is
+     * known. Their reads fail until they are deleted. In a backlog, each begins right after the last intact key.
+     */
+    @Nullable
+    List<KeyRange> listLostRanges(int partition);
 
     default ScrubProgress getScrubProgress() {
         return ScrubProgress.NOT_STARTED;
@@ -34,6 +44,9 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
         /** Deletes [fromKey, toKey), which must lie within one key space. */
         void deleteRange(byte[] fromKey, byte[] toKey);
+
+        /** Makes the lost {@code range} readable without its missing records. */
+        void acceptLoss(KeyRange range);
     }
 
     /** A view that later commits do not change. */

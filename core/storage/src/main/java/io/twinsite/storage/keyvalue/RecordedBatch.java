@@ -1,5 +1,6 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +22,11 @@ public final class RecordedBatch implements KeyValueStore.Batch {
     @Override
     public void deleteRange(byte[] fromKey, byte[] toKey) {
         changes.add(batch -> batch.deleteRange(fromKey, toKey));
+    }
+
+    @Override
+    public void acceptLoss(KeyRange range) {
+        changes.add(batch -> batch.acceptLoss(range));
     }
 
     public void writeChanges(KeyValueStore.Batch target) {

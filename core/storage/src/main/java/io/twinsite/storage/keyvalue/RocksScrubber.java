@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -28,15 +30,18 @@ final class RocksScrubber {
     private final Path directory;
     private final Supplier<List<Path>> immutableFileLister;
     private final Consumer<String> damageListener;
-    private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
+    private final ScrubTracker tracker;
     private final Queue<File> remainingFiles = new ArrayDeque<>();
     private final Set<Path> protectedFiles = new HashSet<>();
     private long passBytes;
     private long checkedPassBytes;
+    private boolean isPassResumed;
 
     RocksScrubber(Path directory, Supplier<List<Path>> immutableFileLister, Consumer<String> damageListener) {
         this.immutableFileLister = immutableFileLister;
         this.directory = directory;
+        this.tracker =
+                new ScrubTracker(EngineClock.SYSTEM, directory.resolveSibling(directory.getFileName() + ".scrub"));
         this.damageListener = damageListener;
     }
 
@@ -69,12 +74,7 @@ final class RocksScrubber {
     /** Verifies one file, and returns the nanoseconds to wait before the next. */
     long verifyNextFile() {
         if (remainingFiles.isEmpty()) {
-            ProtectedFile.deleteObsoleteParity(directory, protectedFiles);
-            RocksLogFile.listFiles(directory)
-                    .forEach(log -> remainingFiles.add(log.file().toFile()));
-            immutableFileLister.get().forEach(path -> remainingFiles.add(path.toFile()));
-            passBytes = remainingFiles.stream().mapToLong(File::length).sum();
-            checkedPassBytes = 0;
+            startPass();
         }
         File file = remainingFiles.poll();
         long sizeBytes = file == null ? 0 : file.length();
@@ -85,9 +85,31 @@ final class RocksScrubber {
         tracker.recordStep(sizeBytes, (double) checkedPassBytes / Math.max(1, passBytes));
         if (remainingFiles.isEmpty()) {
             tracker.completePass();
-            return PASS_INTERVAL_NANOS;
+            // A whole pass follows one that a restart interrupted.
+            return isPassResumed ? 0 : PASS_INTERVAL_NANOS;
         }
+        tracker.recordPosition(getFileNumber(remainingFiles.element()));
         return TimeUnit.SECONDS.toNanos(sizeBytes) / BYTES_PER_SECOND;
+    }
+
+    private void startPass() {
+        ProtectedFile.deleteObsoleteParity(directory, protectedFiles);
+        Stream.concat(
+                        RocksLogFile.listFiles(directory).stream().map(RocksLogFile::file),
+                        immutableFileLister.get().stream())
+                .map(Path::toFile)
+                .sorted(Comparator.comparingLong(RocksScrubber::getFileNumber))
+                .forEach(remainingFiles::add);
+        passBytes = remainingFiles.stream().mapToLong(File::length).sum();
+        long firstNumber = tracker.takeSavedPosition();
+        isPassResumed = remainingFiles.removeIf(file -> getFileNumber(file) < firstNumber);
+        checkedPassBytes =
+                passBytes - remainingFiles.stream().mapToLong(File::length).sum();
+    }
+
+    // All kinds of file share one counter.
+    private static long getFileNumber(File file) {
+        return new RocksLogFile(file.toPath()).getNumber();
     }
 
     private void verifyFile(Path file) {

@@ -3,6 +3,7 @@ package io.twinsite.storage.keyvalue;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.disk.DiskFull;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -38,7 +40,8 @@ public class RocksStore implements KeyValueStore {
     private final Reader latestReader;
     private final SpaceReclaimer spaceReclaimer;
     private final CommitMarker commitMarker;
-    private final LostKeySpaces lostSpaces;
+    private final LostRangeFiles lostRangeFiles;
+    private final Set<String> uncorrectableErrors = ConcurrentHashMap.newKeySet();
     private final PartitionDamage damage = new PartitionDamage();
     private volatile boolean isSpaceScarce;
 
@@ -72,7 +75,7 @@ public class RocksStore implements KeyValueStore {
         if (!configuration.areCompactionsEnabled()) {
             spaceReclaimer.suspendCompactions();
         }
-        lostSpaces = new LostKeySpaces(directory);
+        lostRangeFiles = new LostRangeFiles(directory);
         try {
             commitMarker.verifySequenceNumber(database.getLatestSequenceNumber());
             if (!configuration.isReadOnly()) {
@@ -127,8 +130,39 @@ public class RocksStore implements KeyValueStore {
         return damage;
     }
 
-    LostKeySpaces getLostSpaces() {
-        return lostSpaces;
+    @Override
+    public List<KeyRange> listLostRanges(int partition) {
+        return getLostRanges().listRanges(KeySpace.getPartitionBounds(partition));
+    }
+
+    KeyRangeSet getLostRanges() {
+        return lostRangeFiles.getRanges();
+    }
+
+    void addLostRange(KeyRange range) {
+        lostRangeFiles.addRange(range);
+    }
+
+    /** Returns the key at which a scan can continue whose first read from {@code fromKey} has failed. */
+    byte[] findEndOfDamage(byte[] fromKey) {
+        List<KeyRange> lostRanges = getLostRanges()
+                .listRanges(new KeyRange(fromKey, KeySpace.ofKey(fromKey).getEndKey()));
+        return !lostRanges.isEmpty()
+                        && canSeek(new KeyRange(fromKey, lostRanges.getFirst().fromKey()))
+                ? lostRanges.getFirst().toKey()
+                : new DamageSearch(fromKey, this::canSeek).findEndOfDamage();
+    }
+
+    private boolean canSeek(KeyRange range) {
+        try (var cursor = new IteratorCursor(new ReadOptions(), range.fromKey(), range.toKey())) {
+            var _ = range.isEmpty() || cursor.advanceIterator();
+            return true;
+        } catch (RocksDBException exception) {
+            if (!isDamage(exception)) {
+                throw translateException(exception);
+            }
+            return false;
+        }
     }
 
     /** Starts no more compactions, because one that meets damage makes RocksDB refuse writes. */
@@ -263,7 +297,12 @@ public class RocksStore implements KeyValueStore {
         public void deleteRange(byte[] fromKey, byte[] toKey) {
             runOperation(() -> batch.deleteRange(getFamily(fromKey), fromKey, toKey));
             spaceReclaimer.scheduleCompaction(getFamily(fromKey));
-            commitActions.add(() -> lostSpaces.onRangeDeleted(fromKey, toKey));
+            acceptLoss(new KeyRange(fromKey, toKey));
+        }
+
+        @Override
+        public void acceptLoss(KeyRange range) {
+            commitActions.add(() -> lostRangeFiles.removeRange(range));
         }
 
         // Any change to a backlog may leave garbage in a blob file, which RocksDB's own compactions do not rewrite.
@@ -285,9 +324,10 @@ public class RocksStore implements KeyValueStore {
 
         @Override
         public byte @Nullable [] getValue(byte[] key) {
-            lostSpaces.throwIfLost(key);
+            getLostRanges().throwIfContained(key);
             try {
-                return TableBlocks.readCorrected(directory, () -> database.get(getFamily(key), readOptions, key));
+                return TableBlocks.readCorrected(
+                        directory, uncorrectableErrors, () -> database.get(getFamily(key), readOptions, key));
             } catch (RocksDBException exception) {
                 throw translateReadException(exception, key);
             }
@@ -295,10 +335,15 @@ public class RocksStore implements KeyValueStore {
 
         @Override
         public Cursor openCursor(byte[] fromKey, byte[] toKey) {
-            lostSpaces.throwIfLost(fromKey);
+
             // Backlogs and queues are scanned once. Filling the cache would cost the shard page faults and gain
             // nothing.
-            return new IteratorCursor(new ReadOptions(readOptions).setFillCache(false), fromKey, toKey);
+            return getLostRanges()
+                    .openGuardedCursor(
+                            fromKey,
+                            toKey,
+                            (from, to) ->
+                                    new IteratorCursor(new ReadOptions(readOptions).setFillCache(false), from, to));
         }
 
         @Override
@@ -326,7 +371,9 @@ public class RocksStore implements KeyValueStore {
         @Override
         public @Nullable TableRecord readNext() {
             try {
-                return TableBlocks.readCorrected(directory, this::advanceIterator) ? lastRecord : null;
+                return TableBlocks.readCorrected(directory, uncorrectableErrors, this::advanceIterator)
+                        ? lastRecord
+                        : null;
             } catch (RocksDBException exception) {
                 throw translateReadException(exception, fromKey);
             }

@@ -4,6 +4,7 @@ import io.twinsite.files.Directories;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ExpiredSnapshotException;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
@@ -63,7 +64,7 @@ public final class SalvagingStore implements KeyValueStore {
         opener = new RocksOpener(directories, partitionCount, configurationFactory);
         store = opener.openAfterStart();
         scrubber = new RocksScrubber(directory, this::listImmutableFiles, this::requestSalvage);
-        store.getLostSpaces().reportSpaces(damage);
+        store.getLostRanges().reportRanges(damage);
     }
 
     @Override
@@ -100,6 +101,11 @@ public final class SalvagingStore implements KeyValueStore {
     @Override
     public PartitionDamage getDamage() {
         return damage;
+    }
+
+    @Override
+    public @Nullable List<KeyRange> listLostRanges(int partition) {
+        return salvageCause == null ? store.listLostRanges(partition) : null;
     }
 
     @Override
@@ -150,8 +156,8 @@ public final class SalvagingStore implements KeyValueStore {
     }
 
     private long continueScrub() {
-        store.getLostSpaces().reportSpaces(damage);
-        if (store.getLostSpaces().isEmpty()) {
+        store.getLostRanges().reportRanges(damage);
+        if (store.getLostRanges().isEmpty()) {
             Directories.deleteRecursively(directories.getReplaced());
         }
         if (scrubber.protectNextFile()) {
@@ -199,7 +205,7 @@ public final class SalvagingStore implements KeyValueStore {
         replaceStore(opener::installCopy);
         isReopened = false;
         salvageCause = null;
-        store.getLostSpaces().reportSpaces(damage);
+        store.getLostRanges().reportRanges(damage);
         scrubber.abandonPass();
         nextScrubNanos = System.nanoTime();
         LOGGER.warn("replaced RocksDB's damaged files: directory={}", directories.current());
@@ -269,7 +275,7 @@ public final class SalvagingStore implements KeyValueStore {
             throwIfFailed();
             return read.get();
         } catch (DamagedPartitionException exception) {
-            // A lost key space has no cause, and no damaged file.
+            // A lost key range has no cause, and no damaged file.
             if (exception.getCause() != null) {
                 requestSalvage(String.valueOf(exception.getMessage()));
             }

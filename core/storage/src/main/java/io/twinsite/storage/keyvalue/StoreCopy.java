@@ -1,8 +1,10 @@
 package io.twinsite.storage.keyvalue;
 
 import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,11 +14,15 @@ import java.util.List;
 final class StoreCopy {
     private static final int STEP_BYTES = 4 << 20;
     private static final int BYTES_PER_SEEK = 16 << 10;
+    private static final int BYTES_PER_DAMAGE_SEARCH = 1 << 20;
 
     private final RocksStore target;
     private final int partitionCount;
     private KeySpace space = new KeySpace(0, 0);
     private byte[] nextKey = space.getStartKey();
+
+    /** Follows the last record that was read from the current key space. */
+    private byte[] intactEndKey = nextKey;
 
     StoreCopy(RocksStore target, int partitionCount) {
         this.target = target;
@@ -31,15 +37,15 @@ final class StoreCopy {
         return space.partition() == partitionCount;
     }
 
-    /** Copies a few MiB. A key space is copied up to its first unreadable record, and then recorded as lost. */
-    void copyNextRecords(KeyValueReader source) {
+    /** Copies a few MiB. An unreadable range is skipped, and recorded as lost. */
+    void copyNextRecords(RocksStore source) {
         var records = new ArrayList<TableRecord>();
         for (long remainingBytes = STEP_BYTES; remainingBytes > 0 && !isComplete(); ) {
             try {
                 remainingBytes = readRecords(source, records, remainingBytes - BYTES_PER_SEEK);
             } catch (DamagedPartitionException _) {
-                target.getLostSpaces().addSpace(space);
-                startNextSpace();
+                skipDamage(source);
+                remainingBytes -= BYTES_PER_DAMAGE_SEARCH;
             }
         }
         if (!records.isEmpty()) {
@@ -49,6 +55,15 @@ final class StoreCopy {
 
     /** Reads from the current key space, and returns what remains of {@code maxBytes}. */
     private long readRecords(KeyValueReader source, List<TableRecord> records, long maxBytes) {
+        if (space.spaceId() == KeySpace.PARTITION_STATE) {
+            // Unlike a scan, a lookup reads no file that is older than the key's latest value.
+            byte[] state = source.getValue(nextKey);
+            if (state != null) {
+                records.add(new TableRecord(nextKey, state));
+            }
+            startNextSpace();
+            return maxBytes;
+        }
         long remainingBytes = maxBytes;
         try (var cursor = source.openCursor(nextKey, space.getEndKey())) {
             do {
@@ -58,11 +73,20 @@ final class StoreCopy {
                     break;
                 }
                 records.add(record);
-                nextKey = record.getSuccessorKey();
+                nextKey = KeySpace.getNextKey(record.key());
+                intactEndKey = nextKey;
                 remainingBytes -= record.key().length + record.value().length;
             } while (remainingBytes > 0);
         }
         return remainingBytes;
+    }
+
+    private void skipDamage(RocksStore source) {
+        nextKey = space.spaceId() == KeySpace.PARTITION_STATE ? space.getEndKey() : source.findEndOfDamage(nextKey);
+        target.addLostRange(new KeyRange(intactEndKey, nextKey));
+        if (Arrays.equals(nextKey, space.getEndKey())) {
+            startNextSpace();
+        }
     }
 
     private void startNextSpace() {
@@ -70,5 +94,6 @@ final class StoreCopy {
                 ? new KeySpace(space.partition(), space.spaceId() + 1)
                 : new KeySpace(space.partition() + 1, 0);
         nextKey = space.getStartKey();
+        intactEndKey = nextKey;
     }
 }

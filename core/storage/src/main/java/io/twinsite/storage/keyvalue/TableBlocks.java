@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +45,25 @@ final class TableBlocks {
 
     /** Runs {@code read} on the database in {@code directory}, and repeats it after each correction. */
     static <T extends @Nullable Object> T readCorrected(Path directory, Read<T> read) throws RocksDBException {
+        return readCorrected(directory, new HashSet<>(), read);
+    }
+
+    /** A correction may read whole files, so none is tried again for a message in {@code uncorrectableErrors}. */
+    static <T extends @Nullable Object> T readCorrected(Path directory, Set<String> uncorrectableErrors, Read<T> read)
+            throws RocksDBException {
         String previousMessage = null;
         while (true) {
             try {
                 return read.run();
             } catch (RocksDBException failure) {
-                if (Objects.equals(failure.getMessage(), previousMessage) || !tryCorrectCause(directory, failure)) {
+                String message = String.valueOf(failure.getMessage());
+                if (message.equals(previousMessage)
+                        || uncorrectableErrors.contains(message)
+                        || !tryCorrectCause(directory, failure)) {
+                    uncorrectableErrors.add(message);
                     throw failure;
                 }
-                previousMessage = failure.getMessage();
+                previousMessage = message;
             }
         }
     }

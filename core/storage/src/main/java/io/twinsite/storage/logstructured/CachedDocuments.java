@@ -155,6 +155,16 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
+    public boolean canRewriteIndex() {
+        return backing.canRewriteIndex();
+    }
+
+    @Override
+    public void rewriteIndex() {
+        backing.rewriteIndex();
+    }
+
+    @Override
     public void putDamagedRecord(Key key) {
         backing.putDamagedRecord(key);
     }

@@ -1,6 +1,7 @@
 package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.util.List;
@@ -15,6 +16,11 @@ public interface EngineEnvironment {
     SegmentDisk openSegmentDisk();
 
     EngineClock getClock();
+
+    /** Returns the tracker of the scrub of the segments. */
+    default ScrubTracker createScrubTracker() {
+        return new ScrubTracker(getClock());
+    }
 
     RandomGenerator getRandom();
 

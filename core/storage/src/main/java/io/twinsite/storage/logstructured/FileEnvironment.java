@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
@@ -58,6 +59,11 @@ final class FileEnvironment implements EngineEnvironment {
     @Override
     public SegmentDisk openSegmentDisk() {
         return new SegmentDirectory(directory.resolve("segments"));
+    }
+
+    @Override
+    public ScrubTracker createScrubTracker() {
+        return new ScrubTracker(getClock(), directory.resolve("segments.scrub"));
     }
 
     @Override

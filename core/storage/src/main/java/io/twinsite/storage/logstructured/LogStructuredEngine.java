@@ -126,7 +126,8 @@ public final class LogStructuredEngine implements StorageEngine {
         var epochs = new ReclamationEpochs(options.shardCount());
         var compactor = addResource(new SegmentCompactor(segments, indexes));
         var sorter = new SegmentSorter(compactor, options.flushInterval());
-        var scrubber = new SegmentScrubber(segments, indexes, compactor, epochs, options.flushInterval());
+        var scrubber = new SegmentScrubber(
+                segments, indexes, compactor, epochs, environment.createScrubTracker(), options.flushInterval());
         var shared = new SharedComponents(
                 segments,
                 indexes,

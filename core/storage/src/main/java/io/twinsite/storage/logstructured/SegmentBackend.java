@@ -183,6 +183,16 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public boolean canRewriteIndex() {
+            return !shared.indexes().get(partition).isLost();
+        }
+
+        @Override
+        public void rewriteIndex() {
+            shared.indexes().get(partition).rewriteJournal();
+        }
+
+        @Override
         public void putDamagedRecord(Key key) {
             MemorySegment head = codec.encodeHead(partition, key, DocumentMetadata.ABSENT, Content.EMPTY);
             // The record starts with its checksum.

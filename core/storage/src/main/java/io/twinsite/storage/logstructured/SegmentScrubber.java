@@ -15,8 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ final class SegmentScrubber {
     private final ArrayDeque<Segment> uncheckedSegments = new ArrayDeque<>();
     private final Map<Segment, Evacuation> evacuationBySegment = new HashMap<>();
     private int passSegmentCount;
-    private long passStartNanos;
+    private long nextPassNanos;
     private long nextCheckNanos;
     private boolean isPassRunning;
 
@@ -58,13 +57,14 @@ final class SegmentScrubber {
             List<PartitionIndex> indexes,
             SegmentCompactor compactor,
             ReclamationEpochs epochs,
+            ScrubTracker tracker,
             Duration flushInterval) {
         this.epochs = epochs;
         this.segments = segments;
         this.indexes = indexes;
         this.compactor = compactor;
         this.intervalNanos = flushInterval.toNanos();
-        this.tracker = new ScrubTracker(segments.getClock());
+        this.tracker = tracker;
         this.nextCheckNanos = segments.getClock().getNanos() + intervalNanos;
     }
 
@@ -90,21 +90,25 @@ final class SegmentScrubber {
             return;
         }
         long checkedBytes = checkNextSegment();
+        if (!uncheckedSegments.isEmpty()) {
+            tracker.recordPosition(uncheckedSegments.element().getId());
+        }
         nextCheckNanos = nowNanos
                 + Duration.ofSeconds(checkedBytes).dividedBy(BYTES_PER_SECOND).toNanos();
         tracker.recordStep(checkedBytes, 1 - (double) uncheckedSegments.size() / Math.max(1, passSegmentCount));
         isPassRunning = !uncheckedSegments.isEmpty();
         if (!isPassRunning) {
             tracker.completePass();
-            nextCheckNanos = Math.max(nextCheckNanos, passStartNanos + INTERVALS_PER_PASS * intervalNanos);
+            nextCheckNanos = Math.max(nextCheckNanos, nextPassNanos);
         }
     }
 
     private void startPass(List<Segment> sealed, long nowNanos) {
-        var ordered = new ArrayList<>(sealed);
-        // An arbitrary start lets a node that restarts before its passes end still check every segment.
-        Collections.rotate(ordered, Long.hashCode(nowNanos));
-        uncheckedSegments.addAll(ordered);
+        long firstId = tracker.takeSavedPosition();
+        sealed.stream()
+                .filter(segment -> segment.getId() >= firstId)
+                .sorted(Comparator.comparingInt(Segment::getId))
+                .forEach(uncheckedSegments::add);
         // A shard with few writes would keep its open segment, whose file nothing reads, indefinitely.
         if (getProgress().completedPassCount() > 0) {
             for (Segment segment : segments.listSegments()) {
@@ -117,7 +121,8 @@ final class SegmentScrubber {
             }
         }
         isPassRunning = true;
-        passStartNanos = nowNanos;
+        // A whole pass follows one that a restart interrupted.
+        nextPassNanos = firstId > 0 ? nowNanos : nowNanos + INTERVALS_PER_PASS * intervalNanos;
         passSegmentCount = uncheckedSegments.size();
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ExpiredSnapshotException;
+import io.twinsite.storage.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,8 +55,7 @@ class SalvagingStoreTest {
 
         assertThat(drainDamage()).containsExactly(partition);
         assertThat(findUnreadablePartitions()).containsExactly(partition);
-        assertThatThrownBy(() -> store.getValue(createKey(partition, RECORDS_PER_PARTITION - 1)))
-                .isInstanceOf(DamagedPartitionException.class);
+        assertThat(countUnreadableRecords()).isOne();
     }
 
     @Test
@@ -138,6 +138,52 @@ class SalvagingStoreTest {
 
         assertThat(drainDamage()).containsExactly(5);
         assertThat(findUnreadablePartitions()).containsExactly(5);
+        assertThat(countUnreadableRecords()).isOne();
+    }
+
+    @Test
+    void keepsBlobsBetweenDamagedOnes() throws IOException {
+        writeRecords(KeySpace.MUTATIONS, 8, 4000);
+        store.close();
+        var _ = RocksFiles.flushFamily(directories.current(), "mutations");
+        Path blobFile = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
+        for (int recordIndex : new int[] {1, 2, 4}) {
+            RocksFiles.overwriteBytes(blobFile, recordIndex * 4000L + 2000);
+        }
+        openStore();
+
+        runUntilReplaced();
+        restartStore();
+
+        var space = new KeySpace(0, KeySpace.MUTATIONS);
+        assertThat(store.listLostRanges(0))
+                .containsExactly(
+                        new KeyRange(space.createKey(1), space.createKey(3)),
+                        new KeyRange(space.createKey(4), space.createKey(5)));
+        assertThat(countUnreadableRecords()).isEqualTo(3);
+    }
+
+    @Test
+    void keepsLostRangeThroughSecondCopyUntilItsLossIsAccepted() throws IOException {
+        int partition = damageMiddleOfTable();
+        runUntilReplaced();
+        var lostRanges = store.listLostRanges(partition);
+        writeRecords(TABLE_ID + 1, 1, 1000);
+        deleteParity();
+        RocksFiles.overwriteBytes(
+                RocksFiles.listFiles(directories.current(), ".*\\.log").getLast(), 1000);
+        RocksFiles.waitUntil(() -> {
+            var _ = store.runRound();
+            return Files.exists(directories.getReplaced().resolve("2"));
+        });
+        assertThat(store.listLostRanges(partition)).hasSize(1).isEqualTo(lostRanges);
+
+        store.commitBatch(batch -> batch.acceptLoss(lostRanges.getFirst()));
+        restartStore();
+
+        assertThat(expectedValues.keySet())
+                .filteredOn(key -> store.getValue(key) == null)
+                .hasSize(1);
     }
 
     @Test
@@ -324,6 +370,19 @@ class SalvagingStoreTest {
             }
         }
         return partitions;
+    }
+
+    /** Also asserts the value of every readable record. */
+    private int countUnreadableRecords() {
+        int recordCount = 0;
+        for (Map.Entry<byte[], byte[]> expected : expectedValues.entrySet()) {
+            try {
+                assertThat(store.getValue(expected.getKey())).isEqualTo(expected.getValue());
+            } catch (DamagedPartitionException _) {
+                recordCount++;
+            }
+        }
+        return recordCount;
     }
 
     private Set<Integer> drainDamage() {

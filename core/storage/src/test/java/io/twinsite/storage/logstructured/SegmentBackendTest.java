@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.model.Key;
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.engine.UnflushedBytes;
@@ -34,7 +35,8 @@ class SegmentBackendTest {
             var prefetcher = new Prefetcher(segments, Runnable::run);
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
-            var scrubber = new SegmentScrubber(segments, List.of(index), compactor, epochs, Duration.ZERO);
+            var scrubber = new SegmentScrubber(
+                    segments, List.of(index), compactor, epochs, new ScrubTracker(segments.getClock()), Duration.ZERO);
             var collector = new GarbageCollector(
                     segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
             var shared = new SharedComponents(
