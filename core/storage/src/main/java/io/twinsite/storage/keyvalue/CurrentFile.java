@@ -8,10 +8,22 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** RocksDB's file {@code CURRENT}, which names the manifest and has no checksum. */
 public final class CurrentFile {
     private CurrentFile() {}
+
+    /** Returns the manifest that the file names, unless it is missing or damaged. */
+    static Optional<Path> findManifest(Path directory) {
+        try {
+            String name = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1)
+                    .strip();
+            return name.matches("MANIFEST-[0-9]+") ? Optional.of(directory.resolve(name)) : Optional.empty();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
 
     /** Rewrites the file unless it names a manifest. Throws {@link CorruptionException} if no single one exists. */
     public static void repairFile(Path directory) {

@@ -79,13 +79,18 @@ record ProtectedFile(Path file) {
         repairRange(0, Long.MAX_VALUE);
     }
 
-    /** Repairs the last stripe, and recreates a missing file of which the parity is a copy. The database must be closed. */
-    void repairTail() {
+    /** Recreates the file if it is missing and its parity is a copy. The database must be closed. */
+    void restoreIfMissing() {
+        long parityBytes = getParityFile().toFile().length();
         if (!Files.exists(file)
-                && (isMirrored() || getParityFile().toFile().length() <= ParityStripe.getEncodedBytes(ROW_BYTES))) {
+                && parityBytes > 0
+                && (isMirrored() || parityBytes <= ParityStripe.getEncodedBytes(ROW_BYTES))) {
             runOperation("recreate", () -> Files.createFile(file));
             repairFile();
         }
+    }
+
+    void repairTail() {
         repairRange(getLastStripeIndex() * getStripeBytes(), Long.MAX_VALUE);
     }
 

@@ -3,8 +3,6 @@ package io.twinsite.storage.keyvalue;
 import io.twinsite.model.ByteReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,15 +21,11 @@ record RocksManifest(long fileNumber, long validBytes, long minLogNumber) {
 
     /** Reads the manifest that {@code CURRENT} names, and returns {@link #NONE} if that file is missing. */
     static RocksManifest readCurrent(Path directory) throws IOException {
-        Path currentFile = directory.resolve("CURRENT");
-        if (!Files.exists(currentFile)) {
+        RocksLogFile file =
+                CurrentFile.findManifest(directory).map(RocksLogFile::new).orElse(null);
+        if (file == null) {
             return NONE;
         }
-        String name = Files.readString(currentFile, StandardCharsets.ISO_8859_1).strip();
-        if (!name.matches("MANIFEST-[0-9]+")) {
-            return NONE;
-        }
-        var file = new RocksLogFile(directory.resolve(name));
         var minLogNumber = new AtomicLong();
         long validBytes =
                 file.readRecordHeads(head -> minLogNumber.accumulateAndGet(readMinLogNumber(head), Math::max));

@@ -31,6 +31,9 @@ final class RocksOpener {
     /** Throws {@link CorruptionException} if a log or the manifest has damage that cannot be repaired. */
     RocksStore openAfterStart() {
         directories.recoverFromCrash();
+        CurrentFile.findManifest(directories.current())
+                .map(ProtectedFile::new)
+                .ifPresent(ProtectedFile::restoreIfMissing);
         // RocksDB parses the metadata at the end of a table file before it verifies it.
         ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::repairTail);
         CurrentFile.repairFile(directories.current());
@@ -39,6 +42,7 @@ final class RocksOpener {
         try {
             return openAndReadSeed();
         } catch (CorruptionException _) {
+            ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::restoreIfMissing);
             repairAllFiles();
         }
         try {

@@ -86,6 +86,17 @@ class ParityRepairTest {
     }
 
     @Test
+    void ignoresParityOfManifestThatEarlierReleaseReplaced() throws IOException {
+        store.close();
+        var _ = RocksFiles.flushFamily(directories.current(), "default");
+        Files.writeString(directories.current().resolve("CURRENT"), "damaged");
+
+        openStore();
+
+        assertNothingLost();
+    }
+
+    @Test
     void restoresTruncatedLog() throws IOException {
         store.close();
         Path file = findLargestFile(".*\\.log");
