@@ -49,5 +49,5 @@ at an exact key count. A longer timeout would only have moved the limit. Ending 
 fields, but makes every replica repeat it.
 
 633,000 documents, one shard, pages evicted after 1 to 2 s, a load average of 75 to 93, one run each: the old code
-compared no key before its timeout, and the new code finished in 198 s. The scan still reads in hash order, far below
-the disk's sequential rate.
+compared no key before its timeout, and the new code finished in 198 s. [Cold reads](cold-reads.md#scans)
+has the runs with 16.8 million.

@@ -122,6 +122,22 @@ class ColdReadTest {
     }
 
     @Test
+    void purgesTombstones() {
+        putDocuments(EAST);
+        IntStream.range(0, DOCUMENT_COUNT)
+                .forEach(index -> scenario.executeRequest(
+                        EAST, new Request.Write(createKey(index), new Update.Delete(), Condition.NONE)));
+        // These seal the tombstones' segment.
+        IntStream.range(DOCUMENT_COUNT, DOCUMENT_COUNT + 32).forEach(index -> scenario.putDocument(EAST, index));
+
+        evictPages();
+        assertThat(sumStatuses(EAST, PartitionStatus::tombstoneCount)).isEqualTo(DOCUMENT_COUNT);
+        cluster.getScheduler().runFor(TOMBSTONE_RETENTION);
+
+        waitUntilTotal(EAST, PartitionStatus::tombstoneCount, 0);
+    }
+
+    @Test
     void purgesConflicts() {
         createConflicts();
 
@@ -133,6 +149,24 @@ class ColdReadTest {
                                 _ -> leader.partition().purgeConflicts(ConflictFilter.ALL, _ -> {})));
 
         waitUntilTotal(WEST, PartitionStatus::conflictCount, 0);
+    }
+
+    @Test
+    void drainsLongAndShortLockQueues() {
+        putDocuments(EAST);
+        int[] queueLengths = {100, 3};
+        for (int index = 0; index < queueLengths.length; index++) {
+            scenario.executeRequest(EAST, new Request.Lock(createKey(index), 30_000));
+            for (int count = 0; count < queueLengths[index]; count++) {
+                scenario.putDocument(WEST, index);
+            }
+        }
+
+        evictPages();
+        assertThat(sumStatuses(EAST, PartitionStatus::deferredCount))
+                .isEqualTo(IntStream.of(queueLengths).sum());
+
+        waitUntilTotal(EAST, PartitionStatus::deferredCount, 0);
     }
 
     @Test

@@ -12,6 +12,8 @@ import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.storage.PendingLoads;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VerdictFloors {
     private static final int ROWS_PER_PASS = 128;
+    private static final Duration LOAD_RETRY_INTERVAL = Duration.ofMillis(100);
     private static final byte[] FIRST_ROW_KEY = {};
 
     private final LeaderState state;
+    private final PendingLoads loads = new PendingLoads();
     private byte[] cursor = FIRST_ROW_KEY;
 
     VerdictFloors(LeaderState state) {
@@ -62,9 +66,13 @@ public final class VerdictFloors {
     void mergeExpiredFloors() {
         var context = state.getContext();
         long cutoffNanos = state.getClock().getFloorLimit().getTombstoneCutoffNanos();
-        var rows = state.getCommitted()
-                .getTable(Table.KEY_VERDICT_FLOORS)
-                .scanRecords(cursor, null, ROWS_PER_PASS, Integer.MAX_VALUE);
+        var table = state.getCommitted().getTable(Table.KEY_VERDICT_FLOORS);
+        var rows = loads.tryRead(
+                context.getStorage(), () -> table.scanRecords(cursor, null, ROWS_PER_PASS, Integer.MAX_VALUE));
+        if (rows == null) {
+            state.startTimer(LOAD_RETRY_INTERVAL.toNanos(), this::mergeExpiredFloors);
+            return;
+        }
         for (var row : rows) {
             var floor = Version.readFrom(new ByteReader(row.value()));
             if (floor.timestamp() < cutoffNanos && !state.isRecordPending(Table.KEY_VERDICT_FLOORS, row.key())) {

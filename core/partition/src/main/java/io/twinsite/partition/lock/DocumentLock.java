@@ -204,13 +204,14 @@ final class DocumentLock {
     private boolean drainBatch(BackgroundQueue backgroundQueue) {
         if (canDrain()) {
             var documents = state.getCommitted().getStorage().getDocuments();
-            if (!loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
+            if (loads.isLoading()
+                    || !loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
                 return true;
             }
             services.damageGuard().requireDrainable(key);
         }
         try {
-            while (canDrain() && backgroundQueue.hasBudget()) {
+            while (canDrain() && backgroundQueue.hasBudget() && queue.tryReadHead(loads)) {
                 applyDeferredWrite(queue.removeHead());
                 grantQueuedLockIfNext();
             }

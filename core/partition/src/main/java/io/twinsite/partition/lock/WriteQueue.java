@@ -11,6 +11,7 @@ import io.twinsite.partition.shard.ReplyAddress;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.PendingLoads;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -78,16 +79,18 @@ final class WriteQueue {
         return waiters;
     }
 
-    Head removeHead() {
+    /** Reads the head for {@link #removeHead}, or returns false while it is being loaded. */
+    boolean tryReadHead(PendingLoads loads) {
         if (readAheadValues.isEmpty()) {
-            readAhead();
+            return loads.tryRead(state.getContext().getStorage(), this::readHead) != null;
         }
+        return true;
+    }
+
+    Head removeHead() {
         long position = lockRecord.headPosition++;
         byte[] recordKey = DeferredWriteCodec.encodeKey(key, position);
-        byte[] value = readAheadValues.isEmpty() ? state.getRecord(Table.QUEUES, recordKey) : readAheadValues.remove();
-        if (value == null) {
-            throw new CorruptionException("a deferred write is missing: key=%s, position=%d".formatted(key, position));
-        }
+        byte[] value = readAheadValues.remove();
         state.deleteRecord(Table.QUEUES, recordKey);
         state.getContext().getBackgroundQueue().consumeBudget(value.length);
         var write = DeferredWriteCodec.decodeValue(key, value);
@@ -95,7 +98,7 @@ final class WriteQueue {
         return new Head(position, write, waiters.removeWaiter(position, write));
     }
 
-    /** Frees the entries that {@link #removeHead} has read ahead. Call it at the end of each batch. */
+    /** Frees the entries that {@link #tryReadHead} has read ahead. Call it at the end of each batch. */
     void discardReadAhead() {
         readAheadValues.clear();
     }
@@ -114,6 +117,19 @@ final class WriteQueue {
         state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
         state.getContext().getBackgroundQueue().extendBudget(value.length);
         updateCounts(write, 1, value.length);
+    }
+
+    private byte[] readHead() {
+        readAhead();
+        if (readAheadValues.isEmpty()) {
+            byte[] value = state.getRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, lockRecord.headPosition));
+            if (value == null) {
+                throw new CorruptionException(
+                        "a deferred write is missing: key=%s, position=%d".formatted(key, lockRecord.headPosition));
+            }
+            readAheadValues.add(value);
+        }
+        return readAheadValues.element();
     }
 
     /** Reads the next committed entries with one scan, if there are enough of them. */

@@ -63,9 +63,13 @@ public final class TombstonePurger {
         }
         long cutoffNanos = state.getClock().getFloorLimit().getTombstoneCutoffNanos();
         byte[] cutoffKey = ByteBuffer.allocate(Long.BYTES).putLong(cutoffNanos).array();
-        var rows = state.getCommitted()
-                .getTable(Table.RECEIVED_TOMBSTONES)
-                .scanRecords(cursor, cutoffKey, TOMBSTONES_PER_BATCH, Integer.MAX_VALUE);
+        var table = state.getCommitted().getTable(Table.RECEIVED_TOMBSTONES);
+        var rows = loads.tryRead(
+                state.getContext().getStorage(),
+                () -> table.scanRecords(cursor, cutoffKey, TOMBSTONES_PER_BATCH, Integer.MAX_VALUE));
+        if (rows == null) {
+            return true;
+        }
         queue.consumeScanBudget();
         if (!loads.prepareBatch(() -> loadTombstones(rows))) {
             return true;

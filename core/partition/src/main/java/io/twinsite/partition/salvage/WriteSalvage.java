@@ -11,6 +11,7 @@ import io.twinsite.partition.state.Table;
 import io.twinsite.raft.Salvage;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.StorageException;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class WriteSalvage implements Salvage {
     private final MutationLog backlog;
     private final long lastBacklogSequence;
     private final EntryFragments fragments = new EntryFragments();
+    private final PendingLoads loads = new PendingLoads();
     private long nextSequence;
     private long shippedSequence;
     private long firstUnreadableSequence = Long.MAX_VALUE;
@@ -55,7 +57,9 @@ public final class WriteSalvage implements Salvage {
 
     @Override
     public boolean prepareForEntry() {
-        for (int readCount = 0; readCount < MAX_READS_PER_CALL && store.hasQueueSpace(); readCount++) {
+        for (int readCount = 0;
+                readCount < MAX_READS_PER_CALL && store.hasQueueSpace() && !loads.isLoading();
+                readCount++) {
             nextSequence = Math.max(nextSequence, Math.max(shippedSequence + 1, backlog.getFirstSequence()));
             if (nextSequence > Math.min(lastBacklogSequence, backlog.getLastSequence())) {
                 return true;
@@ -103,7 +107,11 @@ public final class WriteSalvage implements Salvage {
 
     private void saveBacklogBatch() {
         try {
-            List<Mutation> mutations = backlog.readMutations(nextSequence, BATCH_BYTES);
+            List<Mutation> mutations = loads.tryRead(
+                    state.getContext().getStorage(), () -> backlog.readMutations(nextSequence, BATCH_BYTES));
+            if (mutations == null) {
+                return;
+            }
             nextSequence += mutations.size();
             saveWrites(mutations.stream()
                     .filter(mutation -> mutation.kind().isWrite() && mutation.sequence() <= lastBacklogSequence)
