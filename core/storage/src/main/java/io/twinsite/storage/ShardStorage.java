@@ -3,6 +3,7 @@ package io.twinsite.storage;
 import java.util.SortedMap;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's view of the engine. Only that shard's thread may use it. */
 public interface ShardStorage {
@@ -39,7 +40,12 @@ public interface ShardStorage {
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
 
-    /** Starts to receive a snapshot beside the state of {@code partition}. Requires cluster version 2. */
+    /**
+     * Starts to receive a snapshot beside the state of {@code partition}. Requires cluster version 2.
+     *
+     * @return null if the last attempt has shown that the disk cannot hold both
+     */
+    @Nullable
     StagedSnapshot stageSnapshot(int partition);
 
     /** Repeats the install that a crash interrupted, and returns whether there is one. Call it before any write. */

@@ -105,7 +105,8 @@ class DisasterRecoveryIT {
         Conditions.waitUntilAsserted(() -> assertThat(
                         CLUSTER.runTwinsite("cluster", "recover", "--site=west").stderr())
                 .contains("16 partitions of west cannot serve"));
-        CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes").assertSuccess();
+        CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes", "--single-copy")
+                .assertSuccess();
 
         CLUSTER.startNodes("west-1", "west-2");
 

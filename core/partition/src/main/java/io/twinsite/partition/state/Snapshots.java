@@ -49,14 +49,15 @@ public final class Snapshots {
         };
     }
 
-    /** Stages the snapshot, unless the partition has nothing to lose. */
+    /** Stages the snapshot, unless the partition has nothing to lose, or its old state takes the space that the snapshot needs. */
     public SnapshotImport importSnapshot() {
         ShardStorage shard = state.getContext().getStorage();
         boolean hasState =
                 storage.getAppliedIndex() > 0 || shard.getDamagedPartitions().containsKey(state.getPartition());
-        return hasState && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
-                ? createStagedImport(shard.stageSnapshot(state.getPartition()))
-                : createDirectImport();
+        boolean isStagingNeeded =
+                hasState && state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+        StagedSnapshot snapshot = isStagingNeeded ? shard.stageSnapshot(state.getPartition()) : null;
+        return snapshot == null ? createDirectImport() : createStagedImport(snapshot);
     }
 
     public boolean resumeImport(SnapshotImport.Listener listener) {

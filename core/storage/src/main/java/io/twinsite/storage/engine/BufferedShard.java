@@ -161,7 +161,7 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
-    public StagedSnapshot stageSnapshot(int partition) {
+    public @Nullable StagedSnapshot stageSnapshot(int partition) {
         return installer.stageSnapshot(partition, getPartition(partition));
     }
 

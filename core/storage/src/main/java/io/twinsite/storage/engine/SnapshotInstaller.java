@@ -9,6 +9,7 @@ import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.SnapshotFiles;
 import io.twinsite.storage.segment.SnapshotFiles.SnapshotFile;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,20 @@ final class SnapshotInstaller {
     private final SnapshotFiles files;
     private final List<Install> installs = new ArrayList<>();
 
+    /** The partitions whose last staged snapshot has not been installed. */
+    private final BitSet uninstalledPartitions = new BitSet();
+
     SnapshotInstaller(SnapshotFiles files) {
         this.files = files;
     }
 
+    @Nullable
     StagedSnapshot stageSnapshot(int partition, PartitionStorage storage) {
+        if (uninstalledPartitions.get(partition) && files.lacksSpace(partition)) {
+            uninstalledPartitions.clear(partition);
+            return null;
+        }
+        uninstalledPartitions.set(partition);
         SnapshotFile file = files.createFile(partition);
         return new StagedSnapshot() {
             @Override
@@ -121,6 +131,7 @@ final class SnapshotInstaller {
                         "cannot delete a staged snapshot: partition=" + partition, deletion.exceptionNow());
             }
             installs.remove(this);
+            uninstalledPartitions.set(partition, !isInstalled);
             listener.onInstallEnded(isInstalled);
         }
 

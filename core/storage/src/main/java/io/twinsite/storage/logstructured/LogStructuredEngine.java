@@ -96,7 +96,7 @@ public final class LogStructuredEngine implements StorageEngine {
     public void setFreeSpace(FreeSpace space) {
         store.setSpaceScarce(space.isScarce());
         garbageCollector.setFreeSpace(space);
-        snapshotFiles.setUsableBytes(space.usableBytes());
+        snapshotFiles.setFreeSpace(space);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.twinsite.storage.segment;
 
 import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.disk.Disk;
@@ -44,8 +45,9 @@ public final class SnapshotFiles {
     private final FileDeleter fileDeleter;
     private final Executor executor;
     private final Set<String> recoveredNames = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> oversizedPartitions = ConcurrentHashMap.newKeySet();
     private final AtomicLong queuedBytes = new AtomicLong();
-    private volatile long usableBytes = Long.MAX_VALUE;
+    private volatile FreeSpace freeSpace = FreeSpace.UNLIMITED;
 
     // Only the executor's thread uses these.
     private long totalBytes;
@@ -71,8 +73,13 @@ public final class SnapshotFiles {
         }
     }
 
-    public void setUsableBytes(long newUsableBytes) {
-        usableBytes = newUsableBytes;
+    public void setFreeSpace(FreeSpace newFreeSpace) {
+        freeSpace = newFreeSpace;
+    }
+
+    /** Returns whether the disk is full, or the last file of {@code partition} did not fit. */
+    public boolean lacksSpace(int partition) {
+        return freeSpace.isScarce() || oversizedPartitions.contains(partition);
     }
 
     public boolean isQueueFull() {
@@ -81,6 +88,7 @@ public final class SnapshotFiles {
 
     /** The partition's previous file must have been deleted. */
     public SnapshotFile createFile(int partition) {
+        oversizedPartitions.remove(partition);
         return new SnapshotFile(partition);
     }
 
@@ -110,6 +118,7 @@ public final class SnapshotFiles {
 
     /** The snapshot of one partition. */
     public final class SnapshotFile {
+        private final int partition;
         private final String partialName;
         private final String completeName;
 
@@ -120,6 +129,7 @@ public final class SnapshotFiles {
         private @Nullable IOException writeFailure;
 
         private SnapshotFile(int partition) {
+            this.partition = partition;
             partialName = partition + PARTIAL_SUFFIX;
             completeName = partition + COMPLETE_SUFFIX;
         }
@@ -168,7 +178,9 @@ public final class SnapshotFiles {
                     .putInt(computeChecksum(chunk))
                     .put(chunk);
             try (var file = disk.openSegmentFile(partialName)) {
+                long usableBytes = freeSpace.usableBytes();
                 if (totalBytes > usableBytes / 2) {
+                    oversizedPartitions.add(partition);
                     throw new IOException("too little space to install the snapshots: stagedBytes=%d, usableBytes=%d"
                             .formatted(totalBytes, usableBytes));
                 }

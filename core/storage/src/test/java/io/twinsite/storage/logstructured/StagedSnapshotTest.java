@@ -76,12 +76,13 @@ class StagedSnapshotTest {
     }
 
     @Test
-    void keepsOldStateIfSnapshotDoesNotFit() {
-        engine.getEngine().setFreeSpace(new FreeSpace(NEW_INDEX * BODY_BYTES, true));
+    void keepsOldStateAndStopsStagingIfSnapshotDoesNotFit() {
+        engine.getEngine().setFreeSpace(new FreeSpace(NEW_INDEX * BODY_BYTES, false));
 
         stageSnapshot().startInstall(recorder);
 
         assertOutcome(false, OLD_INDEX);
+        assertThat(engine.getEngine().getShard(0).stageSnapshot(0)).isNull();
     }
 
     @Test
