@@ -18,9 +18,12 @@ final class ShardCounts {
         if (config.shardCount() != NodeConfig.AUTOMATIC_SHARD_COUNT) {
             return config;
         }
+        // Earlier releases do not start with a configuration that names a layout.
+        boolean areAllNodesUpgraded =
+                storedVersion.isActive(ClusterVersion.V2) || config.initialReplicaLayout() != null;
         Runtime runtime = Runtime.getRuntime();
         return config.withShardCount(
-                storedVersion.isActive(ClusterVersion.V2)
+                areAllNodesUpgraded
                         ? computeShardCount(runtime.availableProcessors(), runtime.maxMemory(), config.partitionCount())
                         : VERSION_1_COUNT);
     }

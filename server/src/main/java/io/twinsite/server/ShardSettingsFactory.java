@@ -43,6 +43,7 @@ final class ShardSettingsFactory {
                 racksByNode.put(member.name().number(), member.rack());
             }
         }
-        return InitialPlacement.computeMemberships(racksByNode, config.partitionCount());
+        return InitialPlacement.computeMemberships(
+                racksByNode, config.partitionCount(), config.getInitialReplicaLayout());
     }
 }

@@ -97,6 +97,8 @@ public record DeploymentDirectory(Path root) {
                         node.getListenHost(),
                         inventory.partitionCount(),
                         inventory.getShardCount(node),
+                        identity.initialReplicaLayout(),
+                        inventory.replicaLayout(),
                         members,
                         CREDENTIALS_FILE,
                         inventory.usesTls() ? NODE_TLS_FILES : null,

@@ -3,6 +3,7 @@ package io.twinsite.tools.deploy;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.util.NetUtil;
+import io.twinsite.model.ReplicaLayout;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.ConfigFiles;
 import io.twinsite.protocol.config.Member;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operator's description of both sites.
  *
+ * @param replicaLayout null keeps the initial layout of an existing cluster, and makes a new one overlapping
  * @param dataDirectory path on each host; a relative path is resolved against the node's configuration directory
  * @param tls null enables TLS unless every node listens on loopback
  */
 public record Inventory(
         int partitionCount,
         int shardCount,
+        @Nullable ReplicaLayout replicaLayout,
         String dataDirectory,
         @Nullable Boolean tls,
         Tuning tuning,

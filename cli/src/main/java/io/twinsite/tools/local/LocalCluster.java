@@ -236,6 +236,7 @@ public final class LocalCluster {
                 new Inventory(
                         settings.partitions(),
                         sizing.shardCount(),
+                        /* replicaLayout= */ null,
                         DATA_DIRECTORY,
                         settings.tls(),
                         sizing.tuning(),

@@ -3,6 +3,7 @@ package io.twinsite.tools.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.ReplicaLayout;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
@@ -86,7 +87,32 @@ class DeploymentDirectoryTest {
         assertThatThrownBy(() -> regenerateFiles(EXAMPLE.partitionCount())).hasMessageContaining("3 racks: site=west");
     }
 
+    @Test
+    void keepsInitialLayoutWhenInventoryChangesLayout() {
+        directory.generateFiles(
+                new Inventory(1024, 2, ReplicaLayout.DISJOINT, "data", null, Tuning.DEFAULTS, nodes), false);
+
+        var config = NodeConfig.read(directory.getNodeConfigFile(FIRST_NODE));
+
+        assertThat(config.getInitialReplicaLayout()).isEqualTo(ReplicaLayout.OVERLAPPING);
+        assertThat(config.getReplicaLayout()).isEqualTo(ReplicaLayout.DISJOINT);
+    }
+
+    @Test
+    void writesNoNewKeyForClusterOfEarlierRelease() throws IOException {
+        Path identityFile = directory.root().resolve("identity.json");
+        Files.writeString(
+                identityFile,
+                Files.readString(identityFile).replace("\"initial_replica_layout\": \"overlapping\",", ""));
+
+        directory.generateFiles(EXAMPLE, false);
+
+        Path configFile = directory.getNodeConfigFile(FIRST_NODE);
+        assertThat(configFile).content().doesNotContain("replica_layout", "shard_count");
+        assertThat(NodeConfig.read(configFile).getReplicaLayout()).isEqualTo(ReplicaLayout.DISJOINT);
+    }
+
     private void regenerateFiles(int partitionCount) {
-        directory.generateFiles(new Inventory(partitionCount, 2, "data", null, Tuning.DEFAULTS, nodes), false);
+        directory.generateFiles(new Inventory(partitionCount, 2, null, "data", null, Tuning.DEFAULTS, nodes), false);
     }
 }

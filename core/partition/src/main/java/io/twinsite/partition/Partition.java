@@ -35,6 +35,7 @@ public final class Partition implements StateMachine {
     private final PartitionQueries queries;
     private final ReplicaRecords records;
     private @Nullable PartitionLeader leader;
+    private long requestCount;
 
     /** Opens the replica of partition {@code index} from the shard's storage. */
     public Partition(int index, ShardContext context, ReplicatedLog log) {
@@ -48,6 +49,7 @@ public final class Partition implements StateMachine {
 
     /** Executes a client's request. {@code callback} runs exactly once; for a refusal, during this call. */
     public void submit(Request request, Consumer<Response> callback) {
+        requestCount++;
         if (isServing()) {
             requireLeader().submit(request, callback);
         } else {
@@ -114,6 +116,11 @@ public final class Partition implements StateMachine {
     /** Returns this leader's count of documents and tombstones that are dated in the future, or null if it is unknown. */
     public @Nullable Long getFutureVersionCount() {
         return requireLeader().getClock().getFutureVersionCount();
+    }
+
+    /** Returns the number of requests since this process started. */
+    public long getRequestCount() {
+        return requestCount;
     }
 
     public boolean isLeader() {

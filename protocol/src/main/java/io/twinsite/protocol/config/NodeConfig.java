@@ -1,6 +1,9 @@
 package io.twinsite.protocol.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.twinsite.model.ReplicaLayout;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId identifies the pair of sites; nodes refuse peers and data directories of another cluster
  * @param listenHost local address that all three ports bind to
  * @param shardCount this node's event loops, or {@link #AUTOMATIC_SHARD_COUNT}
+ * @param initialReplicaLayout the layout of the first placement; null for a cluster that release 0.1.x created
+ * @param replicaLayout the layout that moves of replicas maintain, or null for the initial one
  * @param members the nodes of both sites, this one included
  * @param tls certificates for all three ports, or null for plain TCP
  * @param faultInjection whether the node accepts fault commands such as clock steps
@@ -24,6 +29,8 @@ public record NodeConfig(
         String listenHost,
         int partitionCount,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shardCount,
+        @Nullable ReplicaLayout initialReplicaLayout,
+        @Nullable ReplicaLayout replicaLayout,
         List<Member> members,
         Path credentialsFile,
         @Nullable TlsFiles tls,
@@ -72,11 +79,21 @@ public record NodeConfig(
                 listenHost,
                 partitionCount,
                 newShardCount,
+                initialReplicaLayout,
+                replicaLayout,
                 members,
                 credentialsFile,
                 tls,
                 faultInjection,
                 tuning);
+    }
+
+    public ReplicaLayout getInitialReplicaLayout() {
+        return requireNonNullElse(initialReplicaLayout, ReplicaLayout.DISJOINT);
+    }
+
+    public ReplicaLayout getReplicaLayout() {
+        return requireNonNullElse(replicaLayout, getInitialReplicaLayout());
     }
 
     public Member getSelf() {

@@ -4,7 +4,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.shard.NodeId;
-import io.twinsite.shard.placement.SiteReplicas;
+import io.twinsite.shard.placement.ReplicaReport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +25,7 @@ final class EmptySiteDetector {
         this.services = services;
         hasStartedEmpty = !services.shards()
                 .callAllShards(shard ->
-                        SiteReplicas.listStatuses(shard.getRaft()).stream().anyMatch(GroupStatus::hasData))
+                        ReplicaReport.ofShard(shard).statuses().stream().anyMatch(GroupStatus::hasData))
                 .join()
                 .contains(true);
         poll = NodePoll.register(services, "membership.started_empty", Boolean.class, TIMEOUT, () -> hasStartedEmpty);

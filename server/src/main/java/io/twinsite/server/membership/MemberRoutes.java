@@ -17,7 +17,7 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
 import io.twinsite.shard.placement.InitialPlacement;
-import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.SiteReplicas;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,14 +107,11 @@ record MemberRoutes(
                         replicas.getReportingNodes().contains(node),
                         replicas.countReplicas(node),
                         replicas.countLeaderships(node))));
-        long changingCount = coordinator.planOrders(replicas).stream()
-                .map(PlacementOrder::partition)
-                .distinct()
-                .count();
+
         return new SitePlacement(
                 services.self().site().getName(),
                 replicas.getPartitionCount(),
-                (int) changingCount,
+                coordinator.countChangingPartitions(replicas),
                 replicas.countLeaderlessPartitions(),
                 nodes);
     }

@@ -9,6 +9,7 @@ import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.placement.PlacementCoordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** Applies the member list to the running node, and runs the member exchange and the placement coordinator. */
 public final class MembershipService {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Lets a removed node pass the news on, and lets one that boots learn that it was added again. */
     private static final Duration REMOVED_EXIT_DELAY = Duration.ofSeconds(10);
@@ -31,7 +31,7 @@ public final class MembershipService {
     private final MemberRegistry registry;
     private final MemberExchange exchange;
     private final ReplicaControl control;
-    private final PlacementCoordinator coordinator;
+    private final PlacementService placement;
     private final LeadershipDrain drain;
     private final HolderReportCollector holderReports;
     private @Nullable MemberTable appliedTable;
@@ -42,7 +42,7 @@ public final class MembershipService {
         registry = new MemberRegistry(services.config(), version);
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
-        coordinator = new PlacementCoordinator(services, registry, control);
+        placement = new PlacementService(services, registry, control);
         drain = new LeadershipDrain(services.shards());
         holderReports = new HolderReportCollector(services, registry, exchange, control);
     }
@@ -55,7 +55,13 @@ public final class MembershipService {
     /** {@code impairedNodes} returns the nodes of this site that cannot sync, or may hold damaged data. */
     public List<Route> getRoutes(Supplier<Set<Integer>> impairedNodes) {
         return Stream.concat(
-                        new MemberRoutes(services, registry, exchange, control, coordinator, impairedNodes)
+                        new MemberRoutes(
+                                        services,
+                                        registry,
+                                        exchange,
+                                        control,
+                                        placement.getCoordinator(),
+                                        impairedNodes)
                                 .getRoutes().stream(),
                         new RecoveryRoutes(services, registry, control).getRoutes().stream())
                 .toList();
@@ -78,7 +84,7 @@ public final class MembershipService {
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
         startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
-        startLoop("placement", coordinator::runIfDue);
+        startLoop("placement", placement::executePlanIfDue);
         Runtime.getRuntime().addShutdownHook(new Thread(drain::drainBeforeExit, "leadership-drain"));
     }
 
@@ -108,7 +114,7 @@ public final class MembershipService {
                 } catch (RuntimeException exception) {
                     LOG.error("a step failed and will be repeated", exception);
                 }
-                Blocking.sleepFor(POLL_INTERVAL);
+                Blocking.sleepFor(PlacementCoordinator.POLL_INTERVAL);
             }
         });
     }

@@ -2,7 +2,6 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.raft.GroupStatus;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
@@ -10,6 +9,7 @@ import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.ReplicaReport;
 import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;
 import java.util.Collections;
@@ -25,18 +25,17 @@ import java.util.stream.Collectors;
 final class ReplicaControl {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    record Report(List<GroupStatus> statuses) {}
-
     record Orders(List<PlacementOrder> orders) {}
 
     private final NodeServices services;
-    private final Procedure<Boolean, Report> report;
+    private final Procedure<Boolean, ReplicaReport> report;
     private final Procedure<Orders, Boolean> execution;
 
     ReplicaControl(NodeServices services) {
         this.services = services;
         ShardGroup shards = services.shards();
-        report = new Procedure<>(services, "membership.report", Boolean.class, Report.class, _ -> createReport(shards));
+        report = new Procedure<>(
+                services, "membership.report", Boolean.class, ReplicaReport.class, _ -> createReport(shards));
         execution = new Procedure<>(services, "membership.execute", Orders.class, Boolean.class, request -> {
             Blocking.awaitResult(shards.updateAllShards(shard -> request.orders().stream()
                     .filter(order -> shard.getId().ownsPartition(order.partition()))
@@ -46,13 +45,10 @@ final class ReplicaControl {
     }
 
     SiteReplicas collectReplicas() {
-        SortedMap<Integer, List<GroupStatus>> statusesByNode = Collections.synchronizedSortedMap(new TreeMap<>());
+        SortedMap<Integer, ReplicaReport> reportsByNode = Collections.synchronizedSortedMap(new TreeMap<>());
         List<NodeId> nodes = services.members().getNodeIds(services.self().site());
-        var _ = callNodes(
-                nodes,
-                node -> statusesByNode.put(
-                        node.number(), report.callNode(node, true, TIMEOUT).statuses()));
-        return new SiteReplicas(services.config().partitionCount(), statusesByNode);
+        var _ = callNodes(nodes, node -> reportsByNode.put(node.number(), report.callNode(node, true, TIMEOUT)));
+        return SiteReplicas.fromReports(services.config().partitionCount(), reportsByNode);
     }
 
     /** Returns the error of each node that may not have executed its orders. */
@@ -77,10 +73,7 @@ final class ReplicaControl {
         return List.copyOf(errors);
     }
 
-    private static Report createReport(ShardGroup shards) {
-        return new Report(
-                Blocking.awaitResult(shards.callAllShards(shard -> SiteReplicas.listStatuses(shard.getRaft()))).stream()
-                        .flatMap(List::stream)
-                        .toList());
+    private static ReplicaReport createReport(ShardGroup shards) {
+        return ReplicaReport.mergeReports(Blocking.awaitResult(shards.callAllShards(ReplicaReport::ofShard)));
     }
 }

@@ -179,6 +179,8 @@ class OpenApiTest {
                 member.host(),
                 1,
                 1,
+                null,
+                null,
                 List.of(member),
                 Path.of("unused"),
                 null,

@@ -57,6 +57,7 @@ public final class Simulation {
         this.logger = logger;
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite));
+        cluster.enableCoordinators();
         invariants = new Invariants(cluster);
         cluster.setApplyListener(invariants::onEntriesApplied);
         workload = new Workload(cluster, invariants);

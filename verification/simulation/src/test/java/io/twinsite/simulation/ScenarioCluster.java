@@ -16,6 +16,7 @@ import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.simulation.check.Quiescence;
 import io.twinsite.simulation.cluster.ClusterSettings;
+import io.twinsite.simulation.cluster.PlacementSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
@@ -61,7 +62,8 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
                         raftSettings,
                         storeSettings,
                         ReplicatorSettings.DEFAULTS,
-                        CompressionSettings.DEFAULTS));
+                        CompressionSettings.DEFAULTS,
+                        PlacementSettings.DEFAULTS));
     }
 
     @Override

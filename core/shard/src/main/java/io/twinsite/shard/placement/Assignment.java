@@ -2,7 +2,6 @@ package io.twinsite.shard.placement;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The voters of every partition while a plan is being made, with each node's load and peers. */
 final class Assignment {
@@ -11,10 +10,7 @@ final class Assignment {
     /** The number of partitions that two nodes share. The diagonal holds each node's replica count. */
     private final int[][] sharedCounts;
 
-    Assignment(SiteReplicas replicas, int maxNode) {
-        List<List<Integer>> members = IntStream.range(0, replicas.getPartitionCount())
-                .mapToObj(partition -> replicas.getMembership(partition).getMembers())
-                .toList();
+    Assignment(List<List<Integer>> members, int maxNode) {
         int nodeLimit = 1 + members.stream().flatMap(List::stream).reduce(maxNode, Math::max);
         sharedCounts = new int[nodeLimit][nodeLimit];
         for (int partition = 0; partition < members.size(); partition++) {
@@ -31,6 +27,19 @@ final class Assignment {
 
     int getLoad(int node) {
         return sharedCounts[node][node];
+    }
+
+    int getSharedCount(int node, int otherNode) {
+        return sharedCounts[node][otherNode];
+    }
+
+    /** Returns how many voters of {@code partition}, except {@code ignoredVoter}, share more than {@code limit} partitions with {@code node}. */
+    int countPeersAboveLimit(int partition, int node, int ignoredVoter, int limit) {
+        int count = 0;
+        for (int voter : getVoters(partition)) {
+            count += voter != ignoredVoter && sharedCounts[node][voter] > limit ? 1 : 0;
+        }
+        return count;
     }
 
     /** Returns how many peers {@code receiver} would gain by replacing {@code donor} in {@code partition}. */
@@ -50,6 +59,11 @@ final class Assignment {
     void removeVoter(int partition, int node) {
         getVoters(partition).remove(Integer.valueOf(node));
         updateCounts(partition, node, -1);
+    }
+
+    void replaceVoter(int partition, int oldNode, int newNode) {
+        removeVoter(partition, oldNode);
+        addVoter(partition, newNode);
     }
 
     private void updateCounts(int partition, int node, int delta) {

@@ -1,5 +1,6 @@
 package io.twinsite.shard.placement;
 
+import io.twinsite.model.ReplicaLayout;
 import io.twinsite.raft.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,10 +11,10 @@ import java.util.Map;
 import java.util.SortedMap;
 
 /**
- * Computes a site's first placement, identically on every node.
+ * Computes a site's first placement, identically on every node and at every boot. Its result for a {@link ReplicaLayout}
+ * is therefore a stored format, and must never change.
  *
- * <p>Partitions share as few distinct replica sets as an even load allows, so that a node has few Raft peers and its
- * batches stay large. Two sites of the same shape get the same placement, so each node streams to one remote node.
+ * <p>Two sites of the same shape get the same placement, so each node streams to one remote node.
  */
 public final class InitialPlacement {
     public static final int REPLICA_COUNT = 3;
@@ -21,7 +22,21 @@ public final class InitialPlacement {
     private InitialPlacement() {}
 
     /** Returns the membership of each partition, by partition index. */
-    public static List<Membership> computeMemberships(SortedMap<Integer, String> racksByNode, int partitionCount) {
+    public static List<Membership> computeMemberships(
+            SortedMap<Integer, String> racksByNode, int partitionCount, ReplicaLayout layout) {
+        int rackCount = new HashSet<>(racksByNode.values()).size();
+        if (rackCount < REPLICA_COUNT) {
+            throw new IllegalArgumentException("a site needs initial members in at least %d racks: rack_count=%d"
+                    .formatted(REPLICA_COUNT, rackCount));
+        }
+        return layout == ReplicaLayout.DISJOINT || racksByNode.size() == REPLICA_COUNT
+                ? computeDisjointMemberships(racksByNode, partitionCount)
+                : OverlappingSets.computeMemberships(racksByNode, partitionCount);
+    }
+
+    /** Uses as few distinct replica sets as an even load allows. */
+    private static List<Membership> computeDisjointMemberships(
+            SortedMap<Integer, String> racksByNode, int partitionCount) {
         List<List<Integer>> replicaSets = computeReplicaSets(racksByNode);
         var memberships = new ArrayList<Membership>();
         // Consecutive partitions belong to different shards, so a contiguous range loads a node's shards evenly.
@@ -37,11 +52,6 @@ public final class InitialPlacement {
     }
 
     private static List<List<Integer>> computeReplicaSets(SortedMap<Integer, String> racksByNode) {
-        int rackCount = new HashSet<>(racksByNode.values()).size();
-        if (rackCount < REPLICA_COUNT) {
-            throw new IllegalArgumentException("a site needs initial members in at least %d racks: rack_count=%d"
-                    .formatted(REPLICA_COUNT, rackCount));
-        }
         int setsPerNode = racksByNode.size() % REPLICA_COUNT == 0 ? 1 : REPLICA_COUNT;
         var freeSlotsByNode = new HashMap<Integer, Integer>();
         racksByNode.keySet().forEach(node -> freeSlotsByNode.put(node, setsPerNode));

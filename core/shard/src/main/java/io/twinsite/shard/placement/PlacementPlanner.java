@@ -1,5 +1,6 @@
 package io.twinsite.shard.placement;
 
+import io.twinsite.model.ReplicaLayout;
 import io.twinsite.raft.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,14 @@ public final class PlacementPlanner {
     private static final double MIN_LOAD_RATIO = 0.95;
     private static final double MAX_LOAD_RATIO = 1.25;
 
+    /** In the overlapping layout, the share of a node's replicas that one peer may hold too. It is a third at first. */
+    private static final double MAX_SHARED_RATIO = 0.4;
+
+    /** In three racks, fewer nodes cannot have six peers each, so some pairs share two thirds. */
+    private static final int MIN_FULL_OVERLAP_NODE_COUNT = 9;
+
+    private static final double SMALL_SITE_MAX_SHARED_RATIO = 0.7;
+
     private static final int NO_NODE = 0;
     private static final PlacementNode UNKNOWN_NODE = new PlacementNode("", PlacementNode.Availability.UNREACHABLE);
 
@@ -40,15 +49,21 @@ public final class PlacementPlanner {
     private final Assignment assignment;
     private final int minLoad;
     private final int maxLoad;
+    private final int maxSpreadingLoad;
+    private final int maxSharedCount;
     private final int[] incomingCounts;
 
     /** The partitions that have a leader and no move under way. */
     private final SortedSet<Integer> idlePartitions = new TreeSet<>();
 
-    private PlacementPlanner(SiteReplicas replicas, SortedMap<Integer, PlacementNode> nodes) {
+    private PlacementPlanner(SiteReplicas replicas, SortedMap<Integer, PlacementNode> nodes, ReplicaLayout layout) {
         this.replicas = replicas;
         this.nodes = nodes;
-        assignment = new Assignment(replicas, nodes.lastKey());
+        assignment = new Assignment(
+                IntStream.range(0, replicas.getPartitionCount())
+                        .mapToObj(partition -> replicas.getMembership(partition).getMembers())
+                        .toList(),
+                nodes.lastKey());
         incomingCounts = new int[nodes.lastKey() + 1];
         availableNodes = nodes.keySet().stream().filter(this::isAvailable).toList();
         long retainedCount =
@@ -57,15 +72,25 @@ public final class PlacementPlanner {
                 (double) replicas.getPartitionCount() * InitialPlacement.REPLICA_COUNT / Math.max(1, retainedCount);
         minLoad = Math.max(1, (int) Math.floor(meanLoad * MIN_LOAD_RATIO));
         maxLoad = (int) Math.ceil(meanLoad * MAX_LOAD_RATIO);
+        maxSpreadingLoad = (int) Math.ceil(meanLoad / MIN_LOAD_RATIO);
+        double maxSharedRatio =
+                retainedCount < MIN_FULL_OVERLAP_NODE_COUNT ? SMALL_SITE_MAX_SHARED_RATIO : MAX_SHARED_RATIO;
+        maxSharedCount =
+                layout == ReplicaLayout.OVERLAPPING ? (int) Math.ceil(meanLoad * maxSharedRatio) : Integer.MAX_VALUE;
     }
 
     /** Returns the orders to execute now. Repeat with fresh reports until there are none. */
-    public static List<PlacementOrder> planOrders(SiteReplicas replicas, SortedMap<Integer, PlacementNode> nodes) {
-        var planner = new PlacementPlanner(replicas, nodes);
+    static List<PlacementOrder> planOrders(
+            SiteReplicas replicas,
+            SortedMap<Integer, PlacementNode> nodes,
+            ReplicaLayout layout,
+            boolean balancesLeaderCounts) {
+        var planner = new PlacementPlanner(replicas, nodes, layout);
         planner.resumeMoves();
         List.copyOf(planner.idlePartitions).forEach(planner::repairPartition);
         planner.balanceReplicas();
-        return planner.createOrders(planner.balanceLeaders());
+        List.copyOf(planner.idlePartitions).forEach(planner::spreadPartition);
+        return planner.createOrders(planner.balanceLeaders(balancesLeaderCounts));
     }
 
     private void resumeMoves() {
@@ -82,9 +107,7 @@ public final class PlacementPlanner {
             while (assignment.getVoters(partition).size() > InitialPlacement.REPLICA_COUNT) {
                 assignment.removeVoter(partition, selectSurplusNode(partition, membership));
             }
-            boolean isMoving =
-                    !membership.learners().isEmpty() || membership.voters().size() > InitialPlacement.REPLICA_COUNT;
-            if (!isMoving && replicas.findLeader(partition).isPresent()) {
+            if (!replicas.isMoving(partition) && replicas.findLeader(partition).isPresent()) {
                 idlePartitions.add(partition);
             }
         }
@@ -96,6 +119,9 @@ public final class PlacementPlanner {
                 Comparator.<Integer, Boolean>comparing(node -> sharesRack(partition, node, node))
                         .thenComparing(this::isEvacuating)
                         .thenComparing(membership::isVoter)
+                        .thenComparing(node -> assignment.getLoad(node) > maxLoad)
+                        .thenComparing(node -> assignment.getLoad(node) > minLoad)
+                        .thenComparing(node -> countExcessPeers(partition, node))
                         .thenComparing(assignment::getLoad));
     }
 
@@ -141,10 +167,34 @@ public final class PlacementPlanner {
         return donorLoad > receiverLoad + 1 && (donorLoad > maxLoad || (donorLoad > minLoad && receiverLoad < minLoad));
     }
 
-    /** Prefers moves that add no peers, because batches shrink with the number of peers. */
+    /** Moves a replica whose node shares too many partitions with another voter, if the loads stay close to the mean. */
+    private void spreadPartition(int partition) {
+        List<Integer> voters = assignment.getVoters(partition);
+        if (voters.stream().allMatch(this::isAvailable)) {
+            voters.stream()
+                    .filter(donor -> assignment.getLoad(donor) > minLoad && countExcessPeers(partition, donor) > 0)
+                    .flatMap(donor -> streamMoves(partition, donor, availableNodes))
+                    .filter(move ->
+                            assignment.getLoad(move.receiver()) < maxSpreadingLoad && computeExcessChange(move) < 0)
+                    .min(createMoveOrder())
+                    .ifPresent(this::startMove);
+        }
+    }
+
+    /** Returns what {@code move} adds to the number of partitions by which pairs of nodes exceed their limit. */
+    private int computeExcessChange(Move move) {
+        return assignment.countPeersAboveLimit(move.partition(), move.receiver(), move.donor(), maxSharedCount - 1)
+                - countExcessPeers(move.partition(), move.donor());
+    }
+
+    private int countExcessPeers(int partition, int voter) {
+        return assignment.countPeersAboveLimit(partition, voter, voter, maxSharedCount);
+    }
+
+    /** Within the layout's limit, prefers moves that add no peers, because batches shrink with the number of peers. */
     private Comparator<Move> createMoveOrder() {
-        return Comparator.<Move>comparingInt(
-                        move -> assignment.countNewPeers(move.partition(), move.donor(), move.receiver()))
+        return Comparator.comparingInt(this::computeExcessChange)
+                .thenComparingInt(move -> assignment.countNewPeers(move.partition(), move.donor(), move.receiver()))
                 .thenComparingInt(move -> assignment.getLoad(move.receiver()) - assignment.getLoad(move.donor()));
     }
 
@@ -167,7 +217,7 @@ public final class PlacementPlanner {
     }
 
     /** Returns each partition's preferred leader. They are evened out only once no replica moves. */
-    private int[] balanceLeaders() {
+    private int[] balanceLeaders(boolean balancesCounts) {
         int[] leaders = new int[replicas.getPartitionCount()];
         var leaderCounts = new HashMap<Integer, Integer>();
         for (int partition = 0; partition < leaders.length; partition++) {
@@ -176,7 +226,8 @@ public final class PlacementPlanner {
             leaderCounts.merge(leaders[partition], 1, Integer::sum);
         }
         Function<Integer, Integer> getCount = node -> leaderCounts.getOrDefault(node, 0);
-        int remainingChanges = idlePartitions.size() == leaders.length ? MAX_LEADER_CHANGES_PER_PLAN : 0;
+        int remainingChanges =
+                balancesCounts && idlePartitions.size() == leaders.length ? MAX_LEADER_CHANGES_PER_PLAN : 0;
         for (int partition : idlePartitions) {
             int leader = leaders[partition];
             int candidate = assignment.getVoters(partition).stream()

@@ -1,24 +1,24 @@
 package io.twinsite.shard.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.GroupStatus.FollowerStatus;
 import io.twinsite.raft.Membership;
-import io.twinsite.raft.MultiRaft;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a site's replicas, as reported by the nodes that answered. The reports are not simultaneous. */
 public final class SiteReplicas {
@@ -26,6 +26,7 @@ public final class SiteReplicas {
     public record Replica(int node, GroupStatus status) {}
 
     private final SortedSet<Integer> reportingNodes;
+    private final Map<Integer, ReplicaReport> reportsByNode = new HashMap<>();
     private final List<List<Replica>> replicasByPartition = new ArrayList<>();
 
     public SiteReplicas(int partitionCount, SortedMap<Integer, List<GroupStatus>> statusesByNode) {
@@ -37,12 +38,20 @@ public final class SiteReplicas {
                 status -> replicasByPartition.get(status.groupId()).add(new Replica(node, status))));
     }
 
-    /** Returns one shard's part of its node's report. */
-    public static List<GroupStatus> listStatuses(MultiRaft raft) {
-        return Arrays.stream(raft.getGroupIds())
-                .mapToObj(groupId -> requireNonNull(raft.getStatus(groupId)))
-                .filter(status -> status.role() != GroupStatus.Role.REMOVED)
-                .toList();
+    public static SiteReplicas fromReports(int partitionCount, SortedMap<Integer, ReplicaReport> reportsByNode) {
+        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        reportsByNode.forEach((node, report) -> statusesByNode.put(node, report.statuses()));
+        var replicas = new SiteReplicas(partitionCount, statusesByNode);
+        replicas.reportsByNode.putAll(reportsByNode);
+        return replicas;
+    }
+
+    @Nullable
+    Long findOperationCount(Replica replica) {
+        ReplicaReport report = reportsByNode.get(replica.node());
+        return report == null
+                ? null
+                : report.findOperationCount(replica.status().groupId());
     }
 
     public int getPartitionCount() {
@@ -90,6 +99,15 @@ public final class SiteReplicas {
                         .isEmpty())
                 .boxed()
                 .toList();
+    }
+
+    boolean hasMovingPartition() {
+        return IntStream.range(0, getPartitionCount()).anyMatch(this::isMoving);
+    }
+
+    boolean isMoving(int partition) {
+        Membership membership = getMembership(partition);
+        return !membership.learners().isEmpty() || membership.voters().size() > InitialPlacement.REPLICA_COUNT;
     }
 
     List<Replica> getReplicas(int partition) {

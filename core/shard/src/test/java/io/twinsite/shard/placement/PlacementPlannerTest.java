@@ -1,190 +1,133 @@
 package io.twinsite.shard.placement;
 
+import static io.twinsite.model.ReplicaLayout.DISJOINT;
+import static io.twinsite.model.ReplicaLayout.OVERLAPPING;
+import static io.twinsite.shard.placement.ModelSite.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.raft.GroupStatus;
-import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the planner against memberships that take one Raft step per plan. */
 final class PlacementPlannerTest {
-    private static final int PARTITION_COUNT = 1024;
-    private static final int MAX_PLAN_COUNT = 500;
-
-    private final SortedMap<Integer, PlacementNode> nodes = new TreeMap<>();
-    private List<Membership> memberships;
-    private int rackCount;
-    private int copyCount;
+    private final ModelSite site = new ModelSite();
 
     @ParameterizedTest
     @CsvSource({"3,3", "5,5", "12,4", "48,4"})
     void copiesNothingAfterInitialPlacement(int nodeCount, int racks) {
-        createSite(nodeCount, racks);
+        site.createNodes(nodeCount, racks, DISJOINT);
 
-        runUntilSettled();
+        site.runUntilSettled();
 
-        assertThat(copyCount).isZero();
+        assertThat(site.copyCount).isZero();
     }
 
     @ParameterizedTest
     @CsvSource({"3,4", "6,7", "48,8"})
     void fillsNewNodeWithoutOtherCopies(int nodeCount, int racks) {
-        createSite(nodeCount, racks);
+        site.createNodes(nodeCount, racks, DISJOINT);
         int newNode = nodeCount + 1;
 
-        setAvailability(newNode, PlacementNode.Availability.AVAILABLE);
-        runUntilSettled();
+        site.setAvailability(newNode, PlacementNode.Availability.AVAILABLE);
+        site.runUntilSettled();
 
         double meanLeaderCount = (double) PARTITION_COUNT / newNode;
-        assertThat(countReplicas(newNode)).isEqualTo(copyCount).isBetween((int) (2.8 * meanLeaderCount), (int)
+        assertThat(site.countReplicas(newNode)).isEqualTo(site.copyCount).isBetween((int) (2.8 * meanLeaderCount), (int)
                 (3 * meanLeaderCount));
-        assertThat(memberships.stream()
+        assertThat(site.memberships.stream()
                         .filter(membership -> membership.preferredLeader() == newNode)
                         .count())
                 .isGreaterThan((long) (0.85 * meanLeaderCount));
-        assertThat(countPeers(newNode)).isLessThanOrEqualTo(18);
+        assertThat(site.countPeers(newNode)).isLessThanOrEqualTo(18);
     }
 
     @Test
     void spreadsDeadNodeOverFewPeersAndRestoresItOnReturn() {
-        createSite(48, 4);
+        site.createNodes(48, 4, DISJOINT);
 
-        setAvailability(1, PlacementNode.Availability.EVACUATING);
-        runUntilSettled();
+        site.setAvailability(1, PlacementNode.Availability.EVACUATING);
+        site.runUntilSettled();
 
-        assertThat(copyCount).isEqualTo(64);
-        assertThat(countReplicas(1)).isZero();
-        assertThat(nodes.keySet()).allMatch(node -> countReplicas(node) <= 82 && countPeers(node) <= 6);
-        setAvailability(1, PlacementNode.Availability.AVAILABLE);
-        runUntilSettled();
-        assertThat(countReplicas(1)).isGreaterThanOrEqualTo(60);
-        assertThat(countPeers(1)).isEqualTo(2);
+        assertThat(site.copyCount).isEqualTo(64);
+        assertThat(site.countReplicas(1)).isZero();
+        assertThat(site.nodes.keySet()).allMatch(node -> site.countReplicas(node) <= 82 && site.countPeers(node) <= 6);
+        site.setAvailability(1, PlacementNode.Availability.AVAILABLE);
+        site.runUntilSettled();
+        assertThat(site.countReplicas(1)).isGreaterThanOrEqualTo(60);
+        assertThat(site.countPeers(1)).isEqualTo(2);
     }
 
     @Test
     void givesDeadNodesReplicasToEmptySpare() {
-        createSite(12, 4);
+        site.createNodes(12, 4, DISJOINT);
 
-        setAvailability(1, PlacementNode.Availability.EVACUATING);
-        setAvailability(13, PlacementNode.Availability.AVAILABLE);
-        runUntilSettled();
+        site.setAvailability(1, PlacementNode.Availability.EVACUATING);
+        site.setAvailability(13, PlacementNode.Availability.AVAILABLE);
+        site.runUntilSettled();
 
-        assertThat(countReplicas(13)).isEqualTo(copyCount).isEqualTo(256);
+        assertThat(site.countReplicas(13)).isEqualTo(site.copyCount).isEqualTo(256);
     }
 
     @ParameterizedTest
     @CsvSource({"6,UNREACHABLE", "3,EVACUATING"})
     void keepsReplicasOfNodeThatMayReturnOrHasNoReplacement(int nodeCount, PlacementNode.Availability availability) {
-        createSite(nodeCount, 3);
+        site.createNodes(nodeCount, 3, DISJOINT);
 
-        setAvailability(1, availability);
-        runUntilSettled();
+        site.setAvailability(1, availability);
+        site.runUntilSettled();
 
-        assertThat(copyCount).isZero();
+        assertThat(site.copyCount).isZero();
     }
 
     @Test
     void separatesReplicasThatRecoveryPutInOneRack() {
-        createSite(6, 3);
-        memberships.set(0, Membership.ofVoters(List.of(1, 4), 0));
+        site.createNodes(6, 3, DISJOINT);
+        site.memberships.set(0, Membership.ofVoters(List.of(1, 4), 0));
 
-        runUntilSettled();
+        site.runUntilSettled();
 
-        assertThat(memberships.getFirst().voters()).map(node -> node % 3).containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(site.memberships.getFirst().voters()).map(node -> node % 3).containsExactlyInAnyOrder(0, 1, 2);
     }
 
-    private void createSite(int nodeCount, int racks) {
-        rackCount = racks;
-        var racksByNode = new TreeMap<Integer, String>();
-        for (int node = 1; node <= nodeCount; node++) {
-            setAvailability(node, PlacementNode.Availability.AVAILABLE);
-            racksByNode.put(node, nodes.get(node).rack());
+    @ParameterizedTest
+    @CsvSource({"3,3", "4,4", "5,5", "6,3", "6,6", "8,4", "9,3", "12,4", "12,3", "12,12", "48,4"})
+    void copiesNothingAfterOverlappingPlacement(int nodeCount, int racks) {
+        site.createNodes(nodeCount, racks, OVERLAPPING);
+
+        site.runUntilSettled();
+
+        assertThat(site.copyCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12,3", "12,4", "12,12", "48,3", "48,8"})
+    void convertsDisjointSetsToOverlappingOnes(int nodeCount, int racks) {
+        site.createNodes(nodeCount, racks, DISJOINT);
+        site.restartCoordinator(OVERLAPPING);
+
+        site.runUntilSettled();
+
+        assertThat(site.copyCount).isLessThan(PARTITION_COUNT * 3 / 2);
+        assertThat(site.nodes.keySet())
+                .allSatisfy(node -> assertThat(site.countPeers(node)).isBetween(4L, 18L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3", "12"})
+    void keepsSetsOverlappingWhileSiteGrowsAndLosesNode(int racks) {
+        site.createNodes(3, racks, OVERLAPPING);
+        for (int node = 4; node <= 12; node++) {
+            site.setAvailability(node, PlacementNode.Availability.AVAILABLE);
+            site.runUntilSettled();
         }
-        memberships = new ArrayList<>(InitialPlacement.computeMemberships(racksByNode, PARTITION_COUNT));
-    }
+        site.setAvailability(1, PlacementNode.Availability.EVACUATING);
 
-    private void setAvailability(int node, PlacementNode.Availability availability) {
-        nodes.put(node, new PlacementNode("rack-" + node % rackCount, availability));
-    }
+        site.runUntilSettled();
 
-    private void runUntilSettled() {
-        int planCount = 0;
-        for (List<PlacementOrder> orders = planOrders(); !orders.isEmpty(); orders = planOrders()) {
-            assertThat(++planCount).isLessThan(MAX_PLAN_COUNT);
-            orders.forEach(order -> memberships.set(
-                    order.partition(), takeStep(memberships.get(order.partition()), order.membership())));
-            List<Integer> learners = memberships.stream()
-                    .flatMap(membership -> membership.learners().stream())
-                    .toList();
-            assertThat(learners)
-                    .allMatch(node ->
-                            Collections.frequency(learners, node) <= PlacementPlanner.MAX_INCOMING_MOVES_PER_NODE);
-        }
-        assertThat(memberships)
-                .allSatisfy(membership -> assertThat(membership.getMembers())
-                        .map(node -> nodes.get(node).rack())
-                        .hasSize(3)
-                        .doesNotHaveDuplicates());
-    }
-
-    private List<PlacementOrder> planOrders() {
-        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            Membership membership = memberships.get(partition);
-            int leader = membership.voters().getLast();
-            statusesByNode
-                    .computeIfAbsent(leader, _ -> new ArrayList<>())
-                    .add(new GroupStatus(
-                            partition,
-                            GroupStatus.Role.LEADER,
-                            1,
-                            1,
-                            leader,
-                            membership,
-                            1,
-                            1,
-                            1,
-                            1,
-                            1,
-                            false,
-                            BlockedCause.NONE,
-                            List.of(),
-                            List.of(),
-                            null));
-        }
-        return PlacementPlanner.planOrders(new SiteReplicas(PARTITION_COUNT, statusesByNode), nodes);
-    }
-
-    private Membership takeStep(Membership current, Membership target) {
-        List<Integer> missingNodes =
-                target.voters().stream().filter(node -> !current.isVoter(node)).toList();
-        if (!missingNodes.equals(current.learners())) {
-            copyCount += missingNodes.size();
-            return new Membership(current.voters(), missingNodes, current.preferredLeader());
-        }
-        return missingNodes.isEmpty() ? target : Membership.ofVoters(current.getMembers(), current.preferredLeader());
-    }
-
-    private int countReplicas(int node) {
-        return (int) memberships.stream()
-                .filter(membership -> membership.isVoter(node))
-                .count();
-    }
-
-    private long countPeers(int node) {
-        return memberships.stream()
-                .filter(membership -> membership.isVoter(node))
-                .flatMap(membership -> membership.voters().stream())
-                .filter(peer -> peer != node)
-                .distinct()
-                .count();
+        assertThat(site.countReplicas(1)).isZero();
+        assertThat(site.nodes.keySet()).filteredOn(node -> node != 1).allMatch(node -> site.countPeers(node) >= 5);
     }
 }

@@ -29,7 +29,8 @@ public record ClusterSettings(
         RaftSettings raft,
         StoreSettings store,
         ReplicatorSettings replicator,
-        CompressionSettings compression) {
+        CompressionSettings compression,
+        PlacementSettings placement) {
 
     /** Draws the settings. {@code nodesPerSite} is 0 for a random small cluster. */
     public static ClusterSettings drawSettings(Scheduler scheduler, int nodesPerSite) {
@@ -56,7 +57,8 @@ public record ClusterSettings(
                         scheduler.pickElement(List.of(Duration.ZERO, ReplicatorSettings.DEFAULTS.elisionThreshold()))),
                 scheduler.drawBoolean(0.25)
                         ? new CompressionSettings(256, 8 << 10, Duration.ofMinutes(5))
-                        : CompressionSettings.DEFAULTS);
+                        : CompressionSettings.DEFAULTS,
+                PlacementSettings.drawSettings(scheduler));
     }
 
     public ClusterSettings withShardCounts(List<Integer> newShardCounts) {
@@ -71,7 +73,8 @@ public record ClusterSettings(
                 raft,
                 store,
                 replicator,
-                compression);
+                compression,
+                placement);
     }
 
     public boolean mayDiscardBodies() {

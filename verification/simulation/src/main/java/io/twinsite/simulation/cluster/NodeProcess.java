@@ -10,6 +10,8 @@ import io.twinsite.shard.ShardEnvironment;
 import io.twinsite.shard.ShardTransport;
 import io.twinsite.shard.health.HealthStatus;
 import io.twinsite.shard.health.SyncMeter;
+import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.ReplicaReport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.storage.StorageException;
@@ -88,6 +90,9 @@ public final class NodeProcess {
         }
         var holders = HolderReports.startCollecting(cluster, node, this, clock);
         shards.forEach(shard -> shard.setHolderFinder(holders::findNodes));
+        if (cluster.hasCoordinators()) {
+            new SimulatedPlacement(cluster, node, this, clock).schedulePoll();
+        }
         shards.forEach(this::scheduleTick);
         healthDriver.scheduleCheck();
         pollDisk();
@@ -163,6 +168,16 @@ public final class NodeProcess {
 
     public void deliverToAllShards(Consumer<Shard> input) {
         shards.forEach(shard -> deliverInput(shard.getIndex(), input));
+    }
+
+    void executeOrder(PlacementOrder order) {
+        scheduler.addCoverage("placement." + order.action().name().toLowerCase(Locale.ROOT), 1);
+        deliverInput(order.partition(), shard -> order.executeOn(shard.getRaft()));
+    }
+
+    ReplicaReport createReport() {
+        return ReplicaReport.mergeReports(
+                shards.stream().map(ReplicaReport::ofShard).toList());
     }
 
     void close() {

@@ -1,16 +1,20 @@
 package io.twinsite.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twinsite.model.Key;
 import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
-import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.Membership;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.placement.InitialPlacement;
+import io.twinsite.shard.placement.PlacementOrder;
+import io.twinsite.shard.placement.ReplicaReport;
 import io.twinsite.shard.placement.SiteReplicas;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,11 +22,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Both sites' machines and the network between them. */
 public final class SimulatedCluster {
+    private static final Duration REDIAL_INTERVAL = Duration.ofMillis(500);
+
     private final Scheduler scheduler;
     private final ClusterSettings settings;
     private final SimulatedNetwork network;
@@ -32,6 +39,7 @@ public final class SimulatedCluster {
     // Weak keys release the engines of ended processes. The map is never iterated, so runs stay deterministic.
     private final WeakHashMap<Partition, Long> observedIndexes = new WeakHashMap<>();
     private Consumer<Replica> applyListener = _ -> {};
+    private boolean hasCoordinators;
 
     public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
         this.scheduler = scheduler;
@@ -39,7 +47,8 @@ public final class SimulatedCluster {
         this.network = new SimulatedNetwork(scheduler, Site.values().length * settings.nodesPerSite());
         var racksByNode = new TreeMap<Integer, String>();
         IntStream.rangeClosed(1, settings.nodesPerSite()).forEach(number -> racksByNode.put(number, "rack-" + number));
-        initialMemberships = InitialPlacement.computeMemberships(racksByNode, settings.partitionCount());
+        initialMemberships = InitialPlacement.computeMemberships(
+                racksByNode, settings.partitionCount(), settings.placement().initialLayout());
         for (var site : Site.values()) {
             racksByNode
                     .keySet()
@@ -106,21 +115,33 @@ public final class SimulatedCluster {
 
     /** Returns the reports of the nodes of {@code site} that are running and not paused. */
     public SiteReplicas collectReplicas(Site site) {
-        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        var reportsByNode = new TreeMap<Integer, ReplicaReport>();
         for (SimulatedNode node : getNodes(site)) {
             NodeProcess process = node.getProcess();
             if (process != null && !process.isPaused()) {
-                var statuses = new ArrayList<GroupStatus>();
-                process.deliverToAllShards(shard -> statuses.addAll(SiteReplicas.listStatuses(shard.getRaft())));
-                statusesByNode.put(node.getId().number(), statuses);
+                reportsByNode.put(node.getId().number(), process.createReport());
             }
         }
-        return new SiteReplicas(settings.partitionCount(), statusesByNode);
+        return SiteReplicas.fromReports(settings.partitionCount(), reportsByNode);
     }
 
     /** Sets the listener that runs after every step in which a replica's applied index changed. */
     public void setApplyListener(Consumer<Replica> applyListener) {
         this.applyListener = applyListener;
+    }
+
+    /** Executes {@code order} on its node, which must be running. */
+    public void executeOrder(Site site, PlacementOrder order) {
+        requireNonNull(getNode(new NodeId(site, order.node())).getProcess()).executeOrder(order);
+    }
+
+    /** Gives every process that starts from now on a placement coordinator. */
+    public void enableCoordinators() {
+        hasCoordinators = true;
+    }
+
+    boolean hasCoordinators() {
+        return hasCoordinators;
     }
 
     List<Membership> getInitialMemberships() {
@@ -156,6 +177,37 @@ public final class SimulatedCluster {
                 sendToProcess(sender, peer, process -> process.deliverToAllShards(notification));
             }
         }
+    }
+
+    void connectPeers(SimulatedNode node) {
+        for (var peer : nodes) {
+            if (peer != node) {
+                sendGreeting(node, peer);
+                sendGreeting(peer, node);
+            }
+        }
+    }
+
+    /** Repeats a lost greeting, as the server dials again until a connection's handshake succeeds. */
+    private void sendGreeting(SimulatedNode sender, SimulatedNode receiver) {
+        NodeProcess senderProcess = sender.getProcess();
+        NodeProcess receiverProcess = receiver.getProcess();
+        if (senderProcess == null || receiverProcess == null) {
+            return;
+        }
+        var hasArrived = new AtomicBoolean();
+        network.sendFrame(sender, receiver, () -> {
+            hasArrived.set(true);
+            if (!senderProcess.isClosed()) {
+                receiverProcess.deliverToAllShards(
+                        shard -> shard.onPeerConnected(sender.getId(), senderProcess.getShardCount()));
+            }
+        });
+        scheduler.scheduleAfter(REDIAL_INTERVAL.toNanos(), () -> {
+            if (!hasArrived.get() && !senderProcess.isClosed() && !receiverProcess.isClosed()) {
+                sendGreeting(sender, receiver);
+            }
+        });
     }
 
     void sendToProcess(SimulatedNode sender, SimulatedNode receiver, Consumer<NodeProcess> onArrival) {

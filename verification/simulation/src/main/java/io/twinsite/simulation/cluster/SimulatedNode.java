@@ -25,6 +25,7 @@ public final class SimulatedNode {
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
     private boolean isEnabled;
+    private boolean isLeaving;
     private boolean hadDiskFault;
 
     SimulatedNode(SimulatedCluster cluster, NodeId id, int index) {
@@ -43,6 +44,15 @@ public final class SimulatedNode {
 
     int getIndex() {
         return index;
+    }
+
+    /** Changes the member list as {@code cluster remove-node} and {@code add-node} do, on all nodes at once. */
+    public void setLeaving(boolean isLeaving) {
+        this.isLeaving = isLeaving;
+    }
+
+    boolean isLeaving() {
+        return isLeaving;
     }
 
     public SimulatedVolume getVolume() {
@@ -138,8 +148,7 @@ public final class SimulatedNode {
         }
         try {
             process = new NodeProcess(cluster, this);
-            int shardCount = process.getShardCount();
-            cluster.notifyPeers(this, shard -> shard.onPeerConnected(id, shardCount));
+            cluster.connectPeers(this);
         } catch (StorageException failure) {
             // A restored disk or a series of crashes can use up the space that is kept for a start.
             hadDiskFault |= DiskFull.isCauseOf(failure);

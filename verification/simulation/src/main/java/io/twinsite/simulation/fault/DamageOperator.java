@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Acts as the operator, after the faults have ended, in the two cases of damage that no node may decide by itself. */
-record DamageOperator(SimulatedCluster cluster, PlacementFaults placement, Consumer<Disaster> disasterListener) {
+record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListener) {
     private static final Duration INSPECTION_INTERVAL = Duration.ofSeconds(8);
 
     void scheduleInspection() {
@@ -53,7 +53,7 @@ record DamageOperator(SimulatedCluster cluster, PlacementFaults placement, Consu
         }
         cluster.getScheduler().addCoverage("recovery.undecidable_commits", 1);
         disasterListener.accept(new Disaster(site, Disaster.Kind.PARTIAL));
-        placement.executeOrder(site, order);
+        cluster.executeOrder(site, order);
     }
 
     private static boolean isBlockedBy(Replica replica, BlockedCause cause) {

@@ -29,24 +29,17 @@ final class Disasters {
     private final Scheduler scheduler;
     private final Backups backups;
     private final DiskFaults diskFaults;
-    private final PlacementFaults placement;
     private final Site site;
     private final Consumer<Disaster> listener;
     private long disasterNanos;
     private boolean hasOperator;
     private boolean hasRestoredDuringCut;
 
-    Disasters(
-            SimulatedCluster cluster,
-            Backups backups,
-            DiskFaults diskFaults,
-            PlacementFaults placement,
-            Consumer<Disaster> listener) {
+    Disasters(SimulatedCluster cluster, Backups backups, DiskFaults diskFaults, Consumer<Disaster> listener) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.backups = backups;
         this.diskFaults = diskFaults;
-        this.placement = placement;
         this.site = scheduler.pickElement(List.of(Site.values()));
         this.listener = listener;
     }
@@ -201,7 +194,6 @@ final class Disasters {
     private void startOperator(BooleanSupplier isRecoveryPermitted) {
         if (!hasOperator) {
             hasOperator = true;
-            placement.startCoordinator(site);
             scheduleInspection(isRecoveryPermitted);
         }
     }
@@ -224,7 +216,7 @@ final class Disasters {
         }
         for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas, node -> "rack-" + node)) {
             recordDisaster(Kind.PARTIAL);
-            placement.executeOrder(site, order);
+            cluster.executeOrder(site, order);
         }
     }
 

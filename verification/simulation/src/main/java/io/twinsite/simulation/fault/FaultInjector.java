@@ -43,12 +43,11 @@ public final class FaultInjector {
         faults.addAll(diskFaults.listFaults());
         faults.addAll(new NetworkFaults(cluster).listFaults());
         faults.addAll(new DegradationFaults(cluster).listFaults());
-        var placementFaults = new PlacementFaults(cluster);
-        faults.addAll(placementFaults.listFaults());
+
         double enabledShare = scheduler.getRandom().nextDouble(0.15, 0.8);
         faults.removeIf(_ -> !scheduler.drawBoolean(enabledShare));
         if (scheduler.drawBoolean(DISASTER_RUN_PROBABILITY)) {
-            new Disasters(cluster, backups, diskFaults, placementFaults, disasterListener).addRandomFault(faults);
+            new Disasters(cluster, backups, diskFaults, disasterListener).addRandomFault(faults);
         }
     }
 

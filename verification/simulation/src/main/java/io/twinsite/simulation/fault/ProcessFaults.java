@@ -26,6 +26,16 @@ final class ProcessFaults {
 
     List<Fault> listFaults() {
         return List.of(
+                new Fault("remove_node", node -> {
+                    node.setLeaving(true);
+                    return () -> node.setLeaving(false);
+                }),
+                new Fault(
+                        "drain_node",
+                        node -> toggleProcess(
+                                node,
+                                (process, isDrained) ->
+                                        process.deliverToAllShards(shard -> shard.setDrained(isDrained)))),
                 new Fault("crash", node -> stopNodes(List.of(node), SimulatedNode::killProcess)),
                 new Fault("power_loss", node -> stopNodes(List.of(node), SimulatedNode::cutPower)),
                 new Fault(

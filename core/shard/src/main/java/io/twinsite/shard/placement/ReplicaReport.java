@@ -1,0 +1,54 @@
+package io.twinsite.shard.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twinsite.partition.Partition;
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one shard or node.
+ *
+ * @param operationCounts for each led partition, a counter that rises with every request and every mutation from the other site; null from releases 0.1.0 and 0.1.1
+ */
+public record ReplicaReport(
+        List<GroupStatus> statuses, @Nullable Map<Integer, Long> operationCounts) {
+    public static ReplicaReport ofShard(Shard shard) {
+        var statuses = new ArrayList<GroupStatus>();
+        var operationCounts = new TreeMap<Integer, Long>();
+        for (int groupId : shard.getRaft().getGroupIds()) {
+            GroupStatus status = requireNonNull(shard.getRaft().getStatus(groupId));
+            if (status.role() != GroupStatus.Role.REMOVED) {
+                statuses.add(status);
+            }
+            Partition partition = shard.findPartition(groupId);
+            if (partition != null && partition.isLeader()) {
+                operationCounts.put(
+                        groupId,
+                        partition.getRequestCount()
+                                + partition.getInboundStream().getCommittedCheckpoint());
+            }
+        }
+        return new ReplicaReport(statuses, operationCounts);
+    }
+
+    public static ReplicaReport mergeReports(List<ReplicaReport> reports) {
+        var statuses = new ArrayList<GroupStatus>();
+        var operationCounts = new TreeMap<Integer, Long>();
+        for (ReplicaReport report : reports) {
+            statuses.addAll(report.statuses());
+            operationCounts.putAll(requireNonNull(report.operationCounts()));
+        }
+        return new ReplicaReport(statuses, operationCounts);
+    }
+
+    @Nullable
+    Long findOperationCount(int partition) {
+        return operationCounts == null ? null : operationCounts.get(partition);
+    }
+}

@@ -1,0 +1,81 @@
+package io.twinsite.server.membership;
+
+import io.twinsite.protocol.http.MemberState;
+import io.twinsite.server.NodeServices;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.placement.PlacementCoordinator;
+import io.twinsite.shard.placement.PlacementCoordinator.Plan;
+import io.twinsite.shard.placement.PlacementCoordinator.SiteMember;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Performs the calls to other nodes for this node's {@link PlacementCoordinator}. */
+final class PlacementService {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
+
+    private final NodeServices services;
+    private final MemberRegistry registry;
+    private final ReplicaControl control;
+    private final PlacementCoordinator coordinator;
+    private boolean isChanging;
+
+    PlacementService(NodeServices services, MemberRegistry registry, ReplicaControl control) {
+        this.services = services;
+        this.registry = registry;
+        this.control = control;
+        this.coordinator = new PlacementCoordinator(
+                services.self().number(),
+                services.config().getReplicaLayout(),
+                services.config().tuning().deadNodeReplacementDelay(),
+                services.clock(),
+                this::describeMembers);
+    }
+
+    PlacementCoordinator getCoordinator() {
+        return coordinator;
+    }
+
+    void executePlanIfDue() {
+        SortedSet<Integer> connectedNodes = services
+                .members()
+                .getNodeIds(services.self().site())
+                .stream()
+                .filter(services.rpc()::isConnected)
+                .map(NodeId::number)
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (!coordinator.pollPlanDue(connectedNodes)) {
+            return;
+        }
+        Plan plan = coordinator.createPlan(control.collectReplicas());
+        if (isChanging == plan.orders().isEmpty()) {
+            isChanging = !isChanging;
+            LOG.info("placement {}", isChanging ? "is changing" : "has settled");
+        }
+        control.executeOrders(plan.orders()).forEach(error -> LOG.warn("a placement step will be repeated: {}", error));
+        plan.evacuatedNodes().forEach(this::completeRemoval);
+    }
+
+    private void completeRemoval(int node) {
+        MemberTable.Entry entry = registry.getSiteEntries().get(node);
+        if (entry != null && entry.state() == MemberState.LEAVING) {
+            // The smallest possible version lets a concurrent add-node win.
+            registry.mergeEntries(
+                    List.of(new MemberTable.Entry(entry.member(), MemberState.REMOVED, entry.version() + 1)));
+        }
+    }
+
+    private SortedMap<Integer, SiteMember> describeMembers() {
+        var members = new TreeMap<Integer, SiteMember>();
+        registry.getSiteEntries().forEach((node, entry) -> {
+            boolean isLeaving = entry.state() == MemberState.LEAVING || entry.state() == MemberState.REMOVED;
+            members.put(node, new SiteMember(entry.member().rack(), isLeaving));
+        });
+        return members;
+    }
+}
