@@ -959,6 +959,8 @@ components:
               source: { type: string, description: The node whose log becomes authoritative. }
               survivor_count: { type: integer }
               empty: { type: boolean, description: No data survives at this site. }
+              losses: { type: array, items: { type: string }, description: What the source has lost to damage. }
+        repairing_count: { type: integer, description: Partitions that are omitted while they repair themselves. }
     RecoveryProgress:
       type: object
       properties:

@@ -48,6 +48,11 @@ final class RecoverCommand implements Runnable {
 
     private void recoverSite(ApiClient client) {
         RecoveryPlan plan = client.fetchJson(ApiRequest.get(ApiPaths.CLUSTER_RECOVERY), RecoveryPlan.class);
+        if (plan.repairingCount() > 0) {
+            Terminal.printDiagnostic(
+                    "%d partitions of %s are still repairing themselves. Repeat the command if they stay blocked."
+                            .formatted(plan.repairingCount(), plan.site()));
+        }
         if (plan.partitions().isEmpty()) {
             output.printResult(plan, "No partition of %s waits for a lost node or disk.".formatted(plan.site()));
             return;
@@ -83,8 +88,11 @@ final class RecoverCommand implements Runnable {
         Terminal.printDiagnostic(
                 "Each restarts from its most complete surviving replica. Acknowledged writes that neither that replica nor %s holds will be lost, as will locks, queued writes and conflict records that it lacks."
                         .formatted(peer));
-        Terminal.printDiagnostic(
-                "A replica that restarts a partition while it is damaged may discard all of its data, intact records included. Copy the data directories first.");
+        for (RecoveryPlan.PartitionRecovery recovery : plan.partitions()) {
+            recovery.losses()
+                    .forEach(loss -> Terminal.printDiagnostic(
+                            "Partition %d loses %s.".formatted(recovery.partition(), Terminal.escapeText(loss))));
+        }
         long emptyCount = plan.partitions().stream()
                 .filter(RecoveryPlan.PartitionRecovery::empty)
                 .count();

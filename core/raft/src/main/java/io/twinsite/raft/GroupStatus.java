@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitedNodes the nodes whose return or answer would resolve {@code blockedCause}
  * @param followers the other replicas, on the leader only
  * @param damage why this replica needs a snapshot from an intact one, or null
+ * @param retainedState null unless the state machine is damaged
  */
 public record GroupStatus(
         int groupId,
@@ -31,11 +32,59 @@ public record GroupStatus(
         BlockedCause blockedCause,
         List<Integer> awaitedNodes,
         List<FollowerStatus> followers,
-        @Nullable String damage) {
+        @Nullable String damage,
+        @Nullable RetainedState retainedState) {
+
+    /** Creates the status of a replica whose state machine is intact. */
+    public GroupStatus(
+            int groupId,
+            Role role,
+            long historyId,
+            long term,
+            int leaderId,
+            Membership membership,
+            long firstIndex,
+            long lastIndex,
+            long lastTerm,
+            long commitIndex,
+            long appliedIndex,
+            boolean isRecovering,
+            BlockedCause blockedCause,
+            List<Integer> awaitedNodes,
+            List<FollowerStatus> followers,
+            @Nullable String damage) {
+        this(
+                groupId,
+                role,
+                historyId,
+                term,
+                leaderId,
+                membership,
+                firstIndex,
+                lastIndex,
+                lastTerm,
+                commitIndex,
+                appliedIndex,
+                isRecovering,
+                blockedCause,
+                awaitedNodes,
+                followers,
+                damage,
+                null);
+    }
 
     public boolean hasData() {
         return lastIndex > 0 || appliedIndex > 0;
     }
+
+    /**
+     * What remains of a damaged state.
+     *
+     * @param appliedIndex the index from which a forced recovery would continue, or 0 if it would discard the state
+     * @param isRepairRunning whether another replica may still supply a part of what the state lacks
+     * @param losses descriptions of what a forced recovery from this state would lose
+     */
+    public record RetainedState(long appliedIndex, boolean isRepairRunning, List<String> losses) {}
 
     /** The replica's current function in its group. */
     public enum Role {

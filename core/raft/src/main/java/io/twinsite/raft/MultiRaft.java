@@ -194,6 +194,19 @@ public final class MultiRaft {
         }
     }
 
+    /** Returns whether the group's state machine follows from its present history, and is not being replaced. */
+    public boolean hasStableState(int groupId) {
+        RaftGroup group = findGroup(groupId);
+        return group != null && group.hasStableState();
+    }
+
+    /** Ends the damage of a state machine that has repaired itself. Requires {@link #hasStableState}, and no leader. */
+    public void resumeState(int groupId) {
+        RaftGroup group = openGroup(groupId);
+        group.replica.resumeState();
+        group.markDirty();
+    }
+
     /** Returns the number of damaged replicas that were rebuilt since the start. */
     public long getRepairCount() {
         return shard.repairCount;

@@ -19,6 +19,7 @@ final class RaftGroup implements ReplicatedLog {
     private final RaftContext shard;
     private final LocalRebuild localRebuild;
     private final SalvageRunner salvage;
+    private final LossAcceptanceRunner lossAcceptance;
     private final Runnable progressListener = this::onLogProgress;
     private @Nullable Leader leader;
     private @Nullable Long firstFollowedMillis;
@@ -39,6 +40,7 @@ final class RaftGroup implements ReplicatedLog {
         this.localRebuild = new LocalRebuild(replica, follower.snapshots);
         this.election = new Election(replica, recovery, this::becomeLeader);
         this.salvage = new SalvageRunner(replica);
+        this.lossAcceptance = new LossAcceptanceRunner(replica);
         follower.snapshots.resumeImport();
         markDirty();
     }
@@ -116,9 +118,13 @@ final class RaftGroup implements ReplicatedLog {
         shard.dirtyGroups.add(replica.groupId);
     }
 
-    /** Returns whether the replica ignores all messages while it installs a snapshot or saves its writes. */
+    /** Returns whether the replica ignores all messages while it installs a snapshot or prepares a recovery. */
     boolean isSuspended() {
-        return follower.snapshots.isFinishing() || salvage.isRunning();
+        return follower.snapshots.isFinishing() || salvage.isRunning() || lossAcceptance.isRunning();
+    }
+
+    boolean hasStableState() {
+        return replica.hasStableState() && replica.hasData() && !follower.snapshots.isActive() && !isSuspended();
     }
 
     void receive(Peer sender, Envelope envelope) {
@@ -204,6 +210,7 @@ final class RaftGroup implements ReplicatedLog {
     /** Runs the timers, and returns whether the group needs further ticks. */
     boolean tick() {
         salvage.tick();
+        lossAcceptance.tick();
         continueForcedRecovery();
         if (isAwaitingSync || isSuspended()) {
             return true;
@@ -273,10 +280,7 @@ final class RaftGroup implements ReplicatedLog {
         }
         leaveRoles();
         if (replica.isDamaged()) {
-            salvage.saveWrites(() -> {
-                replica.abandonRepair();
-                startEpoch(membership);
-            });
+            salvage.saveWrites(() -> lossAcceptance.acceptLoss(() -> startEpoch(membership)));
         } else {
             startEpoch(membership);
         }
@@ -449,7 +453,7 @@ final class RaftGroup implements ReplicatedLog {
 
     private void discardData() {
         follower.snapshots.abortImport();
-        if (replica.hasData()) {
+        if (replica.hasData() || replica.isDamaged()) {
             replica.discardData();
         }
     }

@@ -30,8 +30,18 @@ public interface RaftHost {
     /** Reports that a state machine must not be used until it is cleared or replaced. Its leadership ends with this turn. */
     default void onStateDamaged(int groupId, String cause) {}
 
+    /** Describes the state of a damaged replica, or returns null if only its log is damaged. */
+    default GroupStatus.@Nullable RetainedState describeRetainedState(int groupId) {
+        return null;
+    }
+
     /** Starts to save what a replica must discard although it may be committed. Returns null to save nothing. */
     default @Nullable Salvage startSalvage(int groupId) {
+        return null;
+    }
+
+    /** Starts to keep a damaged state through a forced recovery. Returns null if it is readable, or must be discarded. */
+    default @Nullable LossAcceptance startLossAcceptance(int groupId) {
         return null;
     }
 

@@ -218,6 +218,16 @@ final class Replica {
         detectMissingEntries();
     }
 
+    /** Returns whether the state machine follows from the present history, and is not being replaced. */
+    boolean hasStableState() {
+        return pendingClearCount == 0 && !isImporting;
+    }
+
+    /** Continues from a state machine that has repaired itself. */
+    void resumeState() {
+        completeImport(null);
+    }
+
     void abandonImport() {
         isImporting = false;
         if (stateMachine.getAppliedIndex() == 0) {

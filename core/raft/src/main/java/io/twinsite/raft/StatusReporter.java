@@ -37,7 +37,8 @@ final class StatusReporter {
                 diagnosis.cause(),
                 diagnosis.awaitedNodes(),
                 followers,
-                replica.getDamage());
+                replica.getDamage(),
+                replica.isDamaged() ? replica.shard.host.describeRetainedState(replica.groupId) : null);
     }
 
     private static boolean isRecovering(RaftGroup group) {

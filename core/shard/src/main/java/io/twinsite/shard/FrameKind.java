@@ -12,6 +12,7 @@ public enum FrameKind {
     RPC_RESPONSE(5),
     SPACE_REPORT(6),
     RECORD_REPAIR(7),
+    RANGE_REPAIR(8),
     RUNNING_TIME(9),
     HEALTH_PROBE(30);
 

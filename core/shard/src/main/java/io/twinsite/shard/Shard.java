@@ -17,6 +17,8 @@ import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.raft.LossAcceptance;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.raft.RaftHost;
@@ -28,6 +30,7 @@ import io.twinsite.replicator.api.LinkAddress;
 import io.twinsite.shard.clock.ClockExchange;
 import io.twinsite.shard.clock.SiteClock;
 import io.twinsite.shard.health.NodeHealth;
+import io.twinsite.shard.repair.RangeRepairer;
 import io.twinsite.shard.repair.RecordRepairer;
 import io.twinsite.shard.replication.PartitionChangeSource;
 import io.twinsite.shard.replication.PartitionTargetStore;
@@ -72,6 +75,7 @@ public final class Shard implements AutoCloseable {
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
+    private final RangeRepairer rangeRepairer;
     private final DamageBarrier damageBarrier;
     private final SalvageStore salvageStore;
     private IntFunction<List<Integer>> holderFinder = _ -> List.of();
@@ -128,6 +132,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
+        rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
         recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
     }
 
@@ -217,6 +222,8 @@ public final class Shard implements AutoCloseable {
             damageBarrier.runStep(() -> replicator.receive(address, buffer, 0, length));
         } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
             siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
+        } else if (kind == FrameKind.RANGE_REPAIR && isSameSite) {
+            damageBarrier.runStep(() -> rangeRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.RECORD_REPAIR) {
             damageBarrier.runStep(() -> recordRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
@@ -276,6 +283,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier.runStep(replicator::tick);
         announcer.tick();
         damageBarrier.runStep(recordRepairer::tick);
+        damageBarrier.runStep(rangeRepairer::tick);
         if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
             siteSpace.sendReportIfDue();
         }
@@ -352,6 +360,7 @@ public final class Shard implements AutoCloseable {
             var partition = new Partition(groupId, storeContext, log);
             partitions[groupId] = partition;
             recordRepairer.addReplica(groupId, partition.getRecords());
+            rangeRepairer.addReplica(groupId, partition.getRecords().getDamagedState(), log);
             return partition;
         }
 
@@ -371,9 +380,22 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public GroupStatus.@Nullable RetainedState describeRetainedState(int groupId) {
+            return rangeRepairer.describeState(groupId);
+        }
+
+        @Override
         public void onStateDamaged(int groupId, String cause) {
             storeContext.getStorage().getPartition(groupId).markDamaged(cause);
             replicator.stopPartition(groupId);
+        }
+
+        @Override
+        public @Nullable LossAcceptance startLossAcceptance(int groupId) {
+            return Objects.requireNonNull(partitions[groupId])
+                    .getRecords()
+                    .getDamagedState()
+                    .startLossAcceptance();
         }
 
         @Override

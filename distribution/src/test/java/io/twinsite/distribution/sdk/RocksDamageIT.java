@@ -46,7 +46,7 @@ class RocksDamageIT {
 
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
         for (int index = 0; index < NODES.size(); index++) {
-            damageBacklogAndParity(NODES.get(index), findFirstKey(prefix, index));
+            damageBacklogAndParity(NODES.get(index), findKey(prefix, index, 0));
             zeroSectorOfLargestFile(NODES.get(index), ".*\\.sst", 0);
             zeroSectorOfLargestFile(NODES.get(index), ".*\\.log", 0.5);
             zeroSectorOfLargestFile(NODES.get(index), "MANIFEST-.*", 0.5);
@@ -71,30 +71,31 @@ class RocksDamageIT {
     }
 
     @Test
-    void blocksOnlyPartitionThatIsDamagedOnEveryNodeUntilForcedRecovery() throws IOException {
-        String shippedKey = findFirstKey("shipped-", 0);
-        CLUSTER.putDocument("east", shippedKey, "shipped");
-        CLUSTER.waitForDocument("west", shippedKey, "shipped");
+    void blocksOnlyPartitionWhoseRecordIsDamagedOnEveryNodeAndKeepsItsOtherRecords() throws IOException {
         CLUSTER.getLink().cutLink();
         writeDocuments("unshipped-");
-
         NODES.forEach(node -> CLUSTER.getNode(node).kill());
-        for (String node : NODES) {
-            damageBacklogAndParity(node, findFirstKey("unshipped-", 0));
+        for (int index = 0; index < NODES.size(); index++) {
+            damageBacklogAndParity(NODES.get(index), findKey("unshipped-", 0, 1));
+            damageBacklogAndParity(NODES.get(index), findKey("unshipped-", 1, 1 + index));
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
-        CLUSTER.getLink().healLink();
 
         Conditions.waitUntilAsserted(() -> {
             assertThat(getEastStatus().nodes())
-                    .allMatch(
-                            node -> node.integrity() != null && node.integrity().damagedReplicaCount() == 1);
+                    .allMatch(node -> node.integrity() != null
+                            && node.integrity().damagedReplicaCount() == 1
+                            && node.integrity().repairedReplicaCount() == 1);
             assertThat(getEastStatus().servingPartitionCount()).isEqualTo(PARTITION_COUNT - 1);
         });
-        Conditions.waitUntilAsserted(() -> CLUSTER.runTwinsite("cluster", "recover", "--site=east", "--yes")
-                .assertSuccess());
-        CLUSTER.waitUntilHealthy();
-        CLUSTER.assertDocument("east", shippedKey, "shipped");
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.runTwinsite("cluster", "recover", "--site=east", "--yes")
+                        .stderr())
+                .containsPattern("Partition 0 loses unshipped writes from sequence ([0-9]+) to \\1,"));
+        CLUSTER.getLink().healLink();
+
+        for (int number = 0; number < DOCUMENT_COUNT; number++) {
+            CLUSTER.waitForDocument("west", "unshipped-" + number, createBody(number));
+        }
         CLUSTER.assertSitesIdentical();
     }
 
@@ -114,10 +115,11 @@ class RocksDamageIT {
                         .allMatch(file -> getParityFile(file).length() > 0));
     }
 
-    private static String findFirstKey(String prefix, int partition) {
+    private static String findKey(String prefix, int partition, int keyIndex) {
         return IntStream.range(0, DOCUMENT_COUNT)
                 .mapToObj(number -> prefix + number)
                 .filter(key -> Key.of(key).getPartition(PARTITION_COUNT) == partition)
+                .skip(keyIndex)
                 .findFirst()
                 .orElseThrow();
     }

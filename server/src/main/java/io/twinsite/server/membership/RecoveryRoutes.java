@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The endpoints that plan and force the recovery of partitions whose replicas are lost. They need no quorum. */
 record RecoveryRoutes(NodeServices services, MemberRegistry registry, ReplicaControl control) {
@@ -87,8 +88,12 @@ record RecoveryRoutes(NodeServices services, MemberRegistry registry, ReplicaCon
                         order.partition(),
                         new NodeId(site, order.node()).toString(),
                         order.membership().voters().size(),
-                        !RecoveryPlanner.hasSurvivingData(replicas, order.partition())))
+                        !RecoveryPlanner.hasSurvivingData(replicas, order.partition()),
+                        RecoveryPlanner.listLosses(replicas, order)))
                 .toList();
-        return new RecoveryPlan(site.getName(), lostNodes, partitions);
+        long repairingCount = IntStream.range(0, replicas.getPartitionCount())
+                .filter(partition -> RecoveryPlanner.isRepairRunning(replicas, partition))
+                .count();
+        return new RecoveryPlan(site.getName(), lostNodes, partitions, (int) repairingCount);
     }
 }

@@ -60,7 +60,8 @@ class RecordRepairTest {
     void storeDocument() {
         putDocument(EAST, BODY);
         scenario.waitUntilQuiescent();
-        compactLog();
+        LogCompaction.compactLog(scenario, cluster.getGroup(EAST, KEY));
+        scenario.waitUntilQuiescent();
         restartEast();
     }
 
@@ -303,24 +304,6 @@ class RecordRepairTest {
         repair.refreshDamage();
         assertThat(repair.getVersion())
                 .isEqualTo(currentCopy.metadataByKey().get(KEY).version());
-    }
-
-    /** Fills the WAL from another partition, so that no replica can get the document from the log. */
-    private void compactLog() {
-        var filler = IntStream.range(0, 100)
-                .mapToObj(index -> Key.of("filler-" + index))
-                .filter(key -> !cluster.getGroup(EAST, key).equals(cluster.getGroup(EAST, KEY)))
-                .findFirst()
-                .orElseThrow();
-        scenario.waitUntil(() -> {
-            byte[] body = new byte[16 << 10];
-            scheduler.getRandom().nextBytes(body);
-            scenario.executeRequest(EAST, new Request.Write(filler, new Update.Put(0, body), Condition.NONE));
-            return listReplicas().stream()
-                    .map(Replica::getRaftStatus)
-                    .allMatch(status -> status.firstIndex() > status.lastIndex());
-        });
-        scenario.waitUntilQuiescent();
     }
 
     /** Moves the documents out of memory, and lets the scrub's first pass end. */

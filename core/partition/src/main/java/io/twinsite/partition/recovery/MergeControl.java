@@ -55,16 +55,34 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long a
     }
 
     static void appendStep(LeaderState state, int step, long argument) {
-        var writer = new ByteWriter();
-        writer.writeByte(step);
-        writer.writeLong(state.getValue(HeaderField.OUTBOUND_STREAM_ID));
-        writer.writeLong(state.getValue(HeaderField.INBOUND_STREAM_ID));
-        writer.writeLong(argument);
+        var control = new MergeControl(
+                step,
+                state.getValue(HeaderField.OUTBOUND_STREAM_ID),
+                state.getValue(HeaderField.INBOUND_STREAM_ID),
+                argument);
         state.appendMutation(
+                Mutation.Kind.MERGE_CONTROL, ENTRY_KEY, Version.NONE, VersionVector.EMPTY, control.encodeContent());
+    }
+
+    /** Returns an entry that is never current, because no stream ID is negative. */
+    static Mutation createIgnoredEntry(long sequence, long createdMillis) {
+        Content content = new MergeControl(REQUEST, -1, -1, 0).encodeContent();
+        return new Mutation(
+                sequence,
                 Mutation.Kind.MERGE_CONTROL,
                 ENTRY_KEY,
                 Version.NONE,
                 VersionVector.EMPTY,
-                Content.ofRaw(0, writer.toByteArray()));
+                content,
+                createdMillis);
+    }
+
+    private Content encodeContent() {
+        var writer = new ByteWriter();
+        writer.writeByte(step);
+        writer.writeLong(senderStreamId);
+        writer.writeLong(receiverStreamId);
+        writer.writeLong(argument);
+        return Content.ofRaw(0, writer.toByteArray());
     }
 }

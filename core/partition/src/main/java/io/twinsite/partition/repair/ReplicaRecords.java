@@ -4,6 +4,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
+import io.twinsite.partition.salvage.DamagedState;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.storage.CorruptionException;
@@ -39,6 +40,10 @@ public final class ReplicaRecords {
     /** {@code listener} receives each position for whose repair a request starts to wait. */
     public void setWaitListener(LongConsumer listener) {
         waitListener = listener;
+    }
+
+    public DamagedState getDamagedState() {
+        return new DamagedState(state);
     }
 
     /** Returns the number of repairs that a crash would undo. */

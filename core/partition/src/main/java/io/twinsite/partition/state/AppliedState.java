@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
 import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.feed.ChangeFeed;
@@ -26,6 +27,9 @@ public final class AppliedState {
     private final PartitionHeader header = new PartitionHeader();
     private final EntryFragments fragments = new EntryFragments();
     private final ReplicaClock clock;
+
+    /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
+    private long loadedSequence;
 
     /** The current entry's latest write. It is stored late, so that a drain stores only the last of a key's writes. */
     private @Nullable Document unstoredDocument;
@@ -53,6 +57,7 @@ public final class AppliedState {
     /** Reads the header from storage, after a snapshot replaced the partition or it was cleared. */
     public void reloadHeader() {
         fragments.clear();
+        loadedSequence = storage.getMutationLog().getLastSequence();
         unstoredView.clear();
         unstoredDocument = null;
         byte[] encodedHeader = storage.getHeader();
@@ -164,7 +169,9 @@ public final class AppliedState {
                 long sequence = reader.readVarLong();
                 long createdMillis = reader.readVarLong();
                 putCurrentView();
-                storage.getMutationLog().appendWrite(sequence, unstoredView, createdMillis);
+                if (sequence > loadedSequence) {
+                    storage.getMutationLog().appendWrite(sequence, unstoredView, createdMillis);
+                }
             }
             case EntryCodec.REPLICATED_WRITE -> {
                 currentView.wrapDocument(reader);
@@ -202,7 +209,7 @@ public final class AppliedState {
         switch (effect) {
             case Effect.LocalWrite write -> {
                 putDocument(write.document());
-                storage.getMutationLog().appendMutation(write.toMutation());
+                appendMutation(write.toMutation());
             }
             case Effect.ReplicatedWrite write -> putDocument(write.document());
             case Effect.PutMetadata put -> {
@@ -215,9 +222,15 @@ public final class AppliedState {
                 storage.getDocuments().removeDocument(remove.key());
                 changeFeed.recordRemoval(remove.changeSequence());
             }
-            case Effect.AppendMutation append -> storage.getMutationLog().appendMutation(append.mutation());
+            case Effect.AppendMutation append -> appendMutation(append.mutation());
             case Effect.ReplaceMutation replace -> storage.getMutationLog().replaceMutation(replace.mutation());
             case Effect.SetRecord set -> setRecord(set);
+        }
+    }
+
+    private void appendMutation(Mutation mutation) {
+        if (mutation.sequence() > loadedSequence) {
+            storage.getMutationLog().appendMutation(mutation);
         }
     }
 

@@ -19,6 +19,10 @@ public final class PartitionHeader {
         values[field.ordinal()] = value;
     }
 
+    public void addValue(HeaderField field, long delta) {
+        values[field.ordinal()] += delta;
+    }
+
     public void copyFrom(PartitionHeader source) {
         System.arraycopy(source.values, 0, values, 0, FIELD_COUNT);
     }

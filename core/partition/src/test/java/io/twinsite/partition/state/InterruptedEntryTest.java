@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.keyvalue.KeySpace;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,5 +45,41 @@ class InterruptedEntryTest {
 
         assertThat(storage.getAppliedIndex()).isEqualTo(expectedIndex);
         assertThat(state.getHeader()).usingRecursiveComparison().isEqualTo(expectedHeader);
+    }
+
+    @Test
+    void appendsMutationOnceWhenInterruptedEntryIsRepeated() {
+        site.putDocument(Key.of("k"), "body");
+        var state = new AppliedState(0, site.getContext());
+        var log = state.getStorage().getMutationLog();
+        var stored = log.readMutations(1, Integer.MAX_VALUE).getLast();
+        var appended = new Mutation(
+                stored.sequence() + 1,
+                stored.kind(),
+                stored.key(),
+                stored.version(),
+                stored.vector(),
+                stored.content(),
+                0);
+        site.flushEngines();
+        byte[] chunkKey = new KeySpace(0, KeySpace.MUTATIONS).createKey(stored.sequence());
+        byte[] chunk = site.getKeyValueStore().getValue(chunkKey);
+        site.getKeyValueStore().damageValue(chunkKey);
+        var writer = new ByteWriter();
+        EntryCodec.writeEntry(
+                ClusterVersion.V2,
+                state.getHeader(),
+                state.getHeader(),
+                List.of(new Effect.AppendMutation(appended), new Effect.ReplaceMutation(stored)),
+                writer);
+        long index = state.getStorage().getAppliedIndex() + 1;
+        assertThatThrownBy(() -> state.applyEntry(index, writer.toByteArray(), null))
+                .isInstanceOf(DamagedPartitionException.class);
+
+        site.getKeyValueStore().putValue(chunkKey, chunk);
+        state.reloadHeader();
+        state.applyEntry(index, writer.toByteArray(), null);
+
+        assertThat(log.readMutations(stored.sequence(), Integer.MAX_VALUE)).containsExactly(stored, appended);
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Plans the forced recovery of the partitions that wait for a node which did not report, or for data that no node has. */
 public final class RecoveryPlanner {
@@ -21,7 +22,7 @@ public final class RecoveryPlanner {
      */
     public static List<PlacementOrder> planRecovery(SiteReplicas replicas, IntFunction<String> rackOfNode) {
         return IntStream.range(0, replicas.getPartitionCount())
-                .filter(partition -> isBlocked(replicas, partition))
+                .filter(partition -> isBlocked(replicas, partition) && !isRepairRunning(replicas, partition))
                 .mapToObj(partition -> createOrder(replicas, partition, rackOfNode))
                 .toList();
     }
@@ -30,6 +31,49 @@ public final class RecoveryPlanner {
     public static boolean hasSurvivingData(SiteReplicas replicas, int partition) {
         return replicas.getReplicas(partition).stream()
                 .anyMatch(replica -> replica.status().hasData());
+    }
+
+    /** Returns whether a damaged replica of {@code partition} may still get lost records from another. */
+    public static boolean isRepairRunning(SiteReplicas replicas, int partition) {
+        return replicas.getReplicas(partition).stream()
+                .map(replica -> replica.status().retainedState())
+                .anyMatch(state -> state != null && state.isRepairRunning());
+    }
+
+    /** Describes what the source of {@code order} has lost to damage. */
+    public static List<String> listLosses(SiteReplicas replicas, PlacementOrder order) {
+        return replicas.getReplicas(order.partition()).stream()
+                .filter(replica -> replica.node() == order.node())
+                .flatMap(replica -> Stream.ofNullable(replica.status().retainedState()))
+                .flatMap(state -> state.losses().stream())
+                .toList();
+    }
+
+    /**
+     * Prefers the longest log whose state a forced recovery keeps. Of damaged states, the one with the lowest applied index
+     * lacks the least, because it could use the copies of all others.
+     */
+    private static Optional<SiteReplicas.Replica> findUsableSource(SiteReplicas replicas, int partition) {
+        return replicas.getReplicas(partition).stream()
+                .filter(replica -> isIntact(replica.status())
+                        || getRetainedIndex(replica.status())
+                                >= Math.max(1, replica.status().firstIndex() - 1))
+                .max(Comparator.comparing(
+                        SiteReplicas.Replica::status,
+                        Comparator.comparingLong(GroupStatus::historyId)
+                                .thenComparingLong(GroupStatus::lastTerm)
+                                .thenComparingLong(GroupStatus::lastIndex)
+                                .thenComparingLong(status ->
+                                        isIntact(status) ? status.appliedIndex() : -getRetainedIndex(status))))
+                .or(() -> replicas.findMostCompleteReplica(partition, status -> getRetainedIndex(status) > 0));
+    }
+
+    private static boolean isIntact(GroupStatus status) {
+        return status.hasData() && status.damage() == null;
+    }
+
+    private static long getRetainedIndex(GroupStatus status) {
+        return status.retainedState() == null ? 0 : status.retainedState().appliedIndex();
     }
 
     private static boolean isBlocked(SiteReplicas replicas, int partition) {
@@ -71,8 +115,7 @@ public final class RecoveryPlanner {
 
     private static PlacementOrder createOrder(SiteReplicas replicas, int partition, IntFunction<String> rackOfNode) {
         List<Integer> nodes = List.copyOf(replicas.getReportingNodes());
-        // A forced recovery discards a damaged state, so even a stale one keeps more.
-        int source = replicas.findMostCompleteReplica(partition, status -> status.hasData() && status.damage() == null)
+        int source = findUsableSource(replicas, partition)
                 .or(() -> replicas.findMostCompleteReplica(partition))
                 .map(SiteReplicas.Replica::node)
                 .orElse(nodes.get(partition % nodes.size()));
