@@ -65,7 +65,7 @@ final class LeadershipTransfer {
             return 0;
         }
         boolean isDrained = areReadsComplete && replica.getAppliedIndex() == lastIndex;
-        return isDrained || shard.isDiskStalled() ? target.peer.nodeId : 0;
+        return isDrained || isDelayedByLocalSync() || shard.isDiskStalled() ? target.peer.nodeId : 0;
     }
 
     /** Starts or abandons a transfer, and returns whether one is under way or may become possible by itself. */
@@ -85,6 +85,14 @@ final class LeadershipTransfer {
             }
         }
         return false;
+    }
+
+    /** Returns whether half the timeout has passed, and every entry is committed but not yet synced here. */
+    private boolean isDelayedByLocalSync() {
+        long lastIndex = replica.log.getLastIndex();
+        return deadlineMillis - shard.getNowMillis() <= shard.settings.getRetryIntervalMillis() / 2
+                && replica.getCommitIndex() == lastIndex
+                && replica.log.getDurableIndex() < lastIndex;
     }
 
     private void startTransferToBetterLeader() {

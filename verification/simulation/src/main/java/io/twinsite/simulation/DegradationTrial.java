@@ -69,10 +69,12 @@ final class DegradationTrial {
     }
 
     private void runWhileChecking(Duration duration, Runnable check) {
-        for (long remainingCount = duration.dividedBy(STEP); remainingCount > 0; remainingCount--) {
+        // A step overruns while a node waits for its disk, so the clock decides which steps the period covers.
+        long endNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
+        while (cluster.getScheduler().getNowNanos() < endNanos) {
+            check.run();
             timeAdvancer.accept(STEP);
             checkUnaffectedNodes();
-            check.run();
         }
     }
 
