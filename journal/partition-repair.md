@@ -17,8 +17,8 @@ was built; the others were rejected on what we know of RocksDB, without a measur
 | Copy with commits stopped | A backlog of many GiB would stop the node's writes for minutes |
 | **Copy in 4 MiB steps, with each commit going to both databases** | Chosen. Needs the database's size in free space |
 
-A key space that the copy cannot read to its end gets a marker file, and its reads fail until it is deleted as a whole.
-Otherwise its missing records would read as absent. The old files stay until no marker is left.
+A key range that the copy cannot read gets a marker, and its reads fail until it is replaced. Otherwise its missing
+records would read as absent. The old files stay until no marker is left.
 
 ## Attribution is coarser than expected
 
@@ -34,9 +34,6 @@ Three nodes' flipped bits could thus meet in one partition, so single bits are c
   is for the WAL's sectors.
 - The fingerprint seed shares a block with partition 0, and all indexes need it. It has a copy outside RocksDB.
 - A flipped bit in `COMMIT_MARKER` looked like a lost commit. It has a checksum now.
-
-**Not built.** Rolling back to the last readable commit when a closed database's log has more damage than one bit. It
-could bring back a cleared partition beside the log of another history, so the engine is still set aside in that case.
 
 ## RocksDB's recovery hides losses
 
@@ -56,8 +53,34 @@ Invalid tails are therefore removed once the marker proves that they hold no com
 
 An independent fault test then blocked a partition with one bit in the same blob on three nodes: blobs were verified but
 not corrected. A bit in a table's properties could lose the file, because RocksDB parses them before it verifies them.
-Both are corrected now. **Not built:** repairing one larger or worse damaged record of a backlog, queue or conflict log from
-another replica. It costs the replica, and on all three nodes it blocks the partition.
+Both are corrected now.
+
+## More than one bit
+
+One zeroed sector in the log or manifest of three stopped nodes blocked every partition. One in three different backlog
+chunks blocked theirs, and `cluster recover` then lost 17 unshipped writes and 57 conflict records that were intact.
+
+| Option for the log and the manifest | Verdict (only the last was built) |
+|---|---|
+| Roll back to the last readable commit, and replay the Raft log | The older index refers to collected segments, and misses the records that were moved. A cleared partition could return beside the log of another history |
+| No RocksDB log; flush the memtables at each commit | Three small table files per shard and flush, and the manifest stays a single copy |
+| Mirror the log | Survives a missing log, but writes the whole backlog once more during an outage. `ProtectedFile.isMirrored` selects it |
+| **XOR parity per file, and a copy of the manifest** | 2.3% of space and 0.4-0.6 ns of CPU per byte (128 MiB, three warm runs). A commit adds up to 96 KiB and two syncs |
+
+Parity also covers a table's index block and footer, whose loss costs every partition in the file. It uses 512-byte
+sectors, so two random faults in one 4 MiB stripe collide with probability 1/128. The first version recreated every
+missing small file, and so revived a manifest that an earlier release had replaced.
+
+Beyond parity, replicas exchange key ranges. A lost block hides which keys it held, so the unit cannot be a record.
+
+- Requiring equal applied indexes would block: damaged replicas stop at different ones. Entries write records without
+  reading them, so a copy from a later index is exact after the replay. One from an earlier index is refused.
+- Replicas cut their backlogs into different chunks, so a copy has one chunk per mutation.
+- A forced recovery repairs counts, the time index and queues only after the replay, because entries carry header deltas
+  and whole lock records. Lost sequences and queue positions get entries without effect.
+
+**Not built.** Reading a newer table file beneath a damaged block's key range, so three overlapping ranges block although
+their damaged records differ. Taking table records from a replica that is behind and has lost its index.
 
 ## Unwinding
 

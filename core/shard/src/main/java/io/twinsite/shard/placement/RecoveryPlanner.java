@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Plans the forced recovery of the partitions that wait for a node which did not report, or for data that no node has. */
 public final class RecoveryPlanner {
@@ -44,8 +43,7 @@ public final class RecoveryPlanner {
     public static List<String> listLosses(SiteReplicas replicas, PlacementOrder order) {
         return replicas.getReplicas(order.partition()).stream()
                 .filter(replica -> replica.node() == order.node())
-                .flatMap(replica -> Stream.ofNullable(replica.status().retainedState()))
-                .flatMap(state -> state.losses().stream())
+                .flatMap(replica -> describeLosses(replica.status()).stream())
                 .toList();
     }
 
@@ -66,6 +64,21 @@ public final class RecoveryPlanner {
                                 .thenComparingLong(status ->
                                         isIntact(status) ? status.appliedIndex() : -getRetainedIndex(status))))
                 .or(() -> replicas.findMostCompleteReplica(partition, status -> getRetainedIndex(status) > 0));
+    }
+
+    private static List<String> describeLosses(GroupStatus status) {
+        if (status.damage() == null) {
+            return List.of();
+        }
+        GroupStatus.RetainedState state = status.retainedState();
+        var losses = new ArrayList<String>(state == null ? List.of() : state.losses());
+        long keptIndex = state == null ? status.appliedIndex() : state.appliedIndex();
+        if (keptIndex == 0 && state == null) {
+            losses.add("all data, because its engine is empty or quarantined");
+        } else if (keptIndex > 0 && (state == null || keptIndex < status.firstIndex() - 1)) {
+            losses.add("the log entries from index %d to %d".formatted(keptIndex + 1, status.lastIndex()));
+        }
+        return losses;
     }
 
     private static boolean isIntact(GroupStatus status) {

@@ -6,6 +6,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,17 @@ final class RecoveryPlannerTest {
                 .extracting(PlacementOrder::node)
                 .containsExactly(2);
         assertThat(planRecovery(damaged, damaged, damaged)).hasSize(1);
+    }
+
+    @Test
+    void namesLossOfAllDataIfSourceHasOnlyItsLog() {
+        GroupStatus damaged = createStatus(HISTORY_ID, 5, 12, BlockedCause.DATA_DAMAGED);
+        var replicas = new SiteReplicas(1, new TreeMap<>(Map.of(1, List.of(damaged))));
+
+        assertThat(RecoveryPlanner.listLosses(replicas, planRecovery(damaged).getFirst()))
+                .singleElement()
+                .asString()
+                .startsWith("all data");
     }
 
     @Test

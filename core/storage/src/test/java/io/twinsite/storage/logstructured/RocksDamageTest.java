@@ -2,8 +2,12 @@ package io.twinsite.storage.logstructured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.files.Directories;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.PartitionModel;
+import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.RangeRepair;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.keyvalue.RocksFiles;
@@ -72,7 +76,7 @@ class RocksDamageTest {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             if (damagedPartitions.contains(partition)) {
                 assertThat(shard.getPartition(partition).getAppliedIndex()).isZero();
-                importSnapshot(0, partition);
+                copyPartition(shard.getPartition(0), shard.getPartition(partition));
             } else {
                 models.get(partition).assertMatches(shard.getPartition(partition));
             }
@@ -82,6 +86,52 @@ class RocksDamageTest {
         restartEngine();
         assertThat(shard.getDamagedPartitions()).isEmpty();
         damagedPartitions.forEach(partition -> models.getFirst().assertMatches(shard.getPartition(partition)));
+    }
+
+    @Test
+    void completesDamagedTablesFromAnotherEngine(@TempDir Path sourceDirectory) throws IOException {
+        try (var source = new LogStructuredEngine(sourceDirectory, EngineOptions.createDefault(PARTITION_COUNT, 1))) {
+            engine.close();
+            Path file = RocksFiles.flushFamily(directory.resolve("rocksdb"), "default");
+            openEngine();
+            for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+                // The header moves out of the table file.
+                models.get(partition).applyEntries(shard.getPartition(partition), new SplittableRandom(2), 5);
+                copyPartition(shard.getPartition(partition), source.getShard(0).getPartition(partition));
+            }
+            flushShard();
+            engine.close();
+            Directories.deleteRecursively(directory.resolve("rocksdb/parity"));
+            for (long offset = Files.size(file) / 2; offset < Files.size(file) * 3 / 4; offset += 3000) {
+                RocksFiles.overwriteBytes(file, offset);
+            }
+            openEngine();
+            tickUntil(() -> Files.exists(directory.resolve("rocksdb/lost")));
+            restartEngine();
+            assertThat(shard.getDamagedPartitions()).hasSizeGreaterThan(1);
+
+            for (int partition : shard.getDamagedPartitions().keySet()) {
+                RangeRepair target = shard.getPartition(partition).getRangeRepair();
+                RangeRepair supplier =
+                        source.getShard(0).getPartition(partition).getRangeRepair();
+                tickUntil(() -> {
+                    List<KeyRange> lostRanges = target.pollLostRanges();
+                    if (lostRanges != null && !lostRanges.isEmpty()) {
+                        assertThat(target.tryWriteCopy(supplier.readCopy(lostRanges.getFirst())))
+                                .isTrue();
+                    }
+                    return lostRanges != null && lostRanges.isEmpty();
+                });
+                target.resumeState();
+            }
+        }
+        flushShard();
+        restartEngine();
+
+        assertThat(shard.getDamagedPartitions()).isEmpty();
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            models.get(partition).assertMatches(shard.getPartition(partition));
+        }
     }
 
     @Test
@@ -137,9 +187,9 @@ class RocksDamageTest {
         new PartitionModel().assertMatches(shard.getPartition(3));
     }
 
-    private void importSnapshot(int sourcePartition, int targetPartition) {
-        try (var export = shard.getPartition(sourcePartition).openExport()) {
-            var snapshotImport = shard.getPartition(targetPartition).beginImport();
+    private static void copyPartition(PartitionStorage source, PartitionStorage target) {
+        try (var export = source.openExport()) {
+            var snapshotImport = target.beginImport();
             while (export.hasNextChunk()) {
                 snapshotImport.writeChunk(export.readNextChunk(4000));
             }
