@@ -23,8 +23,11 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The connections of the RPC client or of one shard: one outbound connection to the RPC channel, or to each overlapping
- * shard, of every other member. Confined to its event loop.
+ * The connections of the RPC client or of one shard: one to the RPC channel, or to each overlapping shard, of every other
+ * member. Confined to its event loop.
+ *
+ * <p>Two shards share the connection that the lower node dials, so that TCP acknowledges a frame with its answer instead
+ * of with a packet of its own.
  */
 public final class PeerChannel {
     public static final int FIRST_SHARD_CHANNEL_INDEX = 1;
@@ -45,6 +48,9 @@ public final class PeerChannel {
     private final Set<Endpoint> dialedEndpoints = new HashSet<>();
     private final Map<NodeId, Integer> shardCountsByPeer = new HashMap<>();
     private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
+
+    /** The newest connection from each shard of a lower node, until it enters {@link #connections}. */
+    private final Map<Endpoint, PeerConnection> acceptedConnections = new HashMap<>();
 
     // Faults for tests and benchmarks.
     private volatile Set<NodeId> blockedPeers = Set.of();
@@ -105,12 +111,12 @@ public final class PeerChannel {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        new PeerConnection(channel, identity, localShard.index(), null, listener, refusalLog, this::onAuthenticated)
+        new PeerConnection(channel, identity, localShard.index(), null, listener, refusalLog, this::onAccepted)
                 .startHandshake();
     }
 
     private void reconcileConnections() {
-        members.getNodeIds().forEach(this::dialPeer);
+        members.getNodeIds().forEach(this::connectPeer);
         for (PeerConnection connection : List.copyOf(connections.values())) {
             if (members.findMember(connection.getPeer()) == null) {
                 connection.close();
@@ -118,24 +124,70 @@ public final class PeerChannel {
         }
     }
 
+    private void onAccepted(PeerConnection connection) {
+        ShardId peerShard = connection.getPeerShard();
+        if (isDialedByPeer(connection.getPeer()) && peerShard.overlapsShard(localShard)) {
+            var endpoint = new Endpoint(connection.getPeer(), peerShard.index());
+            acceptedConnections.put(endpoint, connection);
+            connection.runAfterClose(() -> {
+                acceptedConnections.remove(endpoint, connection);
+                removeConnection(endpoint, connection);
+                connectEndpoint(endpoint);
+            });
+            // The peer dials again only once it has lost the previous connection.
+            PeerConnection previous = connections.get(endpoint);
+            if (previous != null) {
+                previous.close();
+            }
+        }
+        onAuthenticated(connection);
+    }
+
+    private boolean isDialedByPeer(NodeId peer) {
+        return !isRpcChannel && peer.compareTo(identity.self()) < 0;
+    }
+
+    private void addConnection(Endpoint endpoint, PeerConnection connection) {
+        connections.put(endpoint, connection);
+        listener.onConnected(endpoint.node(), connection.getPeerShard().count());
+    }
+
+    private void removeConnection(Endpoint endpoint, PeerConnection connection) {
+        if (connections.remove(endpoint, connection)) {
+            listener.onDisconnected(endpoint.node());
+        }
+    }
+
     private void onAuthenticated(PeerConnection connection) {
         shardCountsByPeer.put(connection.getPeer(), connection.getPeerShard().count());
-        dialPeer(connection.getPeer());
+        connectPeer(connection.getPeer());
     }
 
-    private void dialPeer(NodeId peer) {
+    private void connectPeer(NodeId peer) {
         int shardCount = isRpcChannel ? 1 : shardCountsByPeer.getOrDefault(peer, localShard.count());
         for (int shardIndex : localShard.listOverlappingIndexes(shardCount)) {
-            dialEndpoint(new Endpoint(peer, shardIndex));
+            connectEndpoint(new Endpoint(peer, shardIndex));
         }
     }
 
-    private void dialEndpoint(Endpoint endpoint) {
+    private void connectEndpoint(Endpoint endpoint) {
         NodeId peer = endpoint.node();
         Member member = members.findMember(peer);
-        if (member == null || peer.equals(identity.self()) || !dialedEndpoints.add(endpoint)) {
+        if (member == null || peer.equals(identity.self()) || connections.containsKey(endpoint)) {
             return;
         }
+        if (isDialedByPeer(peer)) {
+            PeerConnection accepted = acceptedConnections.remove(endpoint);
+            if (accepted != null) {
+                addConnection(endpoint, accepted);
+            }
+        } else if (dialedEndpoints.add(endpoint)) {
+            dialMember(endpoint, member);
+        }
+    }
+
+    private void dialMember(Endpoint endpoint, Member member) {
+        NodeId peer = endpoint.node();
         Address address =
                 peer.site() == identity.self().site() ? member.getPeerAddress() : member.getCrossSiteAddress();
         // Name resolution blocks, so it must not run on the event loop.
@@ -178,8 +230,7 @@ public final class PeerChannel {
                     onAuthenticated(authenticated);
                     ShardId peerShard = authenticated.getPeerShard();
                     if (peerShard.index() == endpoint.shardIndex() && peerShard.overlapsShard(localShard)) {
-                        connections.put(endpoint, authenticated);
-                        listener.onConnected(peer, peerShard.count());
+                        addConnection(endpoint, authenticated);
                     } else {
                         // The endpoint was dialed for another shard count.
                         authenticated.close();
@@ -187,9 +238,7 @@ public final class PeerChannel {
                 });
         connection.runAfterClose(() -> {
             dialedEndpoints.remove(endpoint);
-            if (connections.remove(endpoint) != null) {
-                listener.onDisconnected(peer);
-            }
+            removeConnection(endpoint, connection);
         });
         connection.startHandshake();
     }

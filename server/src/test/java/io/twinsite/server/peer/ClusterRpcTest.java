@@ -29,9 +29,7 @@ import org.junit.jupiter.api.Timeout;
 final class ClusterRpcTest {
     private static final NodeId CALLEE = new NodeId(Site.WEST, 1);
 
-    private final ClusterMembers members = new ClusterMembers(List.of());
-    private final List<Member> memberList = new ArrayList<>();
-    private final List<EventLoop> eventLoops = new ArrayList<>();
+    private final LoopbackPeers peers = new LoopbackPeers();
     private ClusterRpc caller;
 
     @BeforeEach
@@ -45,8 +43,7 @@ final class ClusterRpcTest {
 
     @AfterEach
     void stopNodes() {
-        eventLoops.forEach(
-                loop -> loop.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).syncUninterruptibly());
+        peers.close();
     }
 
     @Test
@@ -74,7 +71,7 @@ final class ClusterRpcTest {
     @Test
     void closesForeignClientAndKeepsServing() throws IOException {
         try (var socket = new Socket()) {
-            socket.connect(members.findMember(CALLEE).getPeerAddress().toSocketAddress());
+            socket.connect(peers.members.findMember(CALLEE).getPeerAddress().toSocketAddress());
             socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
 
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -87,26 +84,8 @@ final class ClusterRpcTest {
     }
 
     private ClusterRpc startNode(NodeId node) {
-        var identity = new PeerIdentity(
-                node, "settings", 1, ClusterVersion.createLatest(), "secret".getBytes(UTF_8), null, null);
-        var rpc = new ClusterRpc(createEventLoop(), identity, members);
-        var address = (InetSocketAddress) new ServerBootstrap()
-                .group(createEventLoop())
-                .channel(Sockets.getServerChannelType())
-                .childHandler(new PeerAcceptor(List.of(rpc.getPeerChannel())))
-                .bind(Address.LOOPBACK_HOST, 0)
-                .syncUninterruptibly()
-                .channel()
-                .localAddress();
-        memberList.add(new Member(
-                NodeName.parse(node.toString()), Address.LOOPBACK_HOST, 1, 2, address.getPort(), "rack", null, true));
-        members.replaceMembers(memberList);
-        rpc.getPeerChannel().startDialing();
+        var rpc = new ClusterRpc(peers.createEventLoop(), LoopbackPeers.createIdentity(node), peers.members);
+        peers.startNode(node, List.of(rpc.getPeerChannel()));
         return rpc;
-    }
-
-    private EventLoop createEventLoop() {
-        eventLoops.add(Sockets.createEventLoop("test"));
-        return eventLoops.getLast();
     }
 }

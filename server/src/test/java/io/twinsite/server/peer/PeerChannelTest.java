@@ -1,0 +1,117 @@
+package io.twinsite.server.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.EventLoop;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Site;
+import io.twinsite.protocol.config.Address;
+import io.twinsite.protocol.config.Member;
+import io.twinsite.protocol.config.NodeName;
+import io.twinsite.shard.NodeId;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+import io.twinsite.shard.FrameKind;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+@Timeout(60)
+final class PeerChannelTest {
+    private static final NodeId LOWER_NODE = new NodeId(Site.EAST, 1);
+    private static final NodeId HIGHER_NODE = new NodeId(Site.EAST, 2);
+
+    private final LoopbackPeers peers = new LoopbackPeers();
+
+    @AfterEach
+    void stopNodes() {
+        peers.close();
+    }
+
+    @Test
+    void shardsShareOneConnectionAndRestoreIt() throws InterruptedException {
+        var lower = new RecordingShard(LOWER_NODE);
+        var higher = new RecordingShard(HIGHER_NODE);
+        lower.awaitEvents("connected");
+        higher.awaitEvents("connected");
+
+        higher.sendFrame(LOWER_NODE);
+        lower.frameConnections.take().close();
+
+        lower.awaitEvents("disconnected", "connected");
+        higher.awaitEvents("disconnected", "connected");
+        lower.sendFrame(HIGHER_NODE);
+        assertThat(higher.frameConnections.take().getPeer()).isEqualTo(LOWER_NODE);
+    }
+
+    @Test
+    void replacesConnectionThatRestartedPeerNeverClosed() throws InterruptedException {
+        var lower = new RecordingShard(LOWER_NODE);
+        var higher = new RecordingShard(HIGHER_NODE);
+        lower.awaitEvents("connected");
+        var resumption = new CompletableFuture<Void>();
+        lower.channel.getEventLoop().execute(resumption::join);
+
+        try {
+            var restarted = new RecordingShard(LOWER_NODE);
+
+            higher.awaitEvents("connected", "disconnected", "connected");
+            higher.sendFrame(LOWER_NODE);
+            assertThat(restarted.frameConnections.take().getPeer()).isEqualTo(HIGHER_NODE);
+        } finally {
+            resumption.complete(null);
+        }
+    }
+
+    private final class RecordingShard implements PeerListener {
+        final BlockingQueue<PeerConnection> frameConnections = new LinkedBlockingQueue<>();
+        final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        final PeerChannel channel;
+
+        RecordingShard(NodeId node) {
+            PeerIdentity identity = LoopbackPeers.createIdentity(node);
+            var rpc = new ClusterRpc(peers.createEventLoop(), identity, peers.members);
+            channel = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX, peers.createEventLoop(), identity, peers.members, this);
+            peers.startNode(node, List.of(rpc.getPeerChannel(), channel));
+        }
+
+        void sendFrame(NodeId peer) {
+            channel.getEventLoop().execute(() -> channel.sendFrame(peer, 0, FrameKind.RAFT, new byte[1], 1));
+        }
+
+        void awaitEvents(String... expectedEvents) throws InterruptedException {
+            for (String expectedEvent : expectedEvents) {
+                assertThat(events.take()).isEqualTo(expectedEvent);
+            }
+        }
+
+        @Override
+        public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
+            frameConnections.add(connection);
+        }
+
+        @Override
+        public void onConnected(NodeId peer, int shardCount) {
+            events.add("connected");
+        }
+
+        @Override
+        public void onDisconnected(NodeId peer) {
+            events.add("disconnected");
+        }
+    }
+}
