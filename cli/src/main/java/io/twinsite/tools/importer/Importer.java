@@ -20,7 +20,7 @@ public final class Importer implements AutoCloseable {
     private static final long TICK_MILLIS = 1;
     private static final int MIN_STARTS_PER_TICK = 4;
     private static final double PACING_HEADROOM = 1.25;
-    private static final int MAX_ACTIVE_IMPORTS = 1_024;
+    private static final int MAX_ACTIVE_IMPORTS = 8_192;
     private static final int MAX_UNANSWERED_IMPORTS = 131_072;
 
     /** An import that is unanswered for this long is probably deferred by a lock, and no longer counts as active. */
