@@ -1,34 +1,17 @@
 package io.twinsite.server.peer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.EventLoop;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Site;
-import io.twinsite.protocol.config.Address;
-import io.twinsite.protocol.config.Member;
-import io.twinsite.protocol.config.NodeName;
-import io.twinsite.shard.NodeId;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Random;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-
 import io.twinsite.shard.FrameKind;
+import io.twinsite.shard.NodeId;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class PeerChannelTest {
@@ -85,7 +68,8 @@ final class PeerChannelTest {
         RecordingShard(NodeId node) {
             PeerIdentity identity = LoopbackPeers.createIdentity(node);
             var rpc = new ClusterRpc(peers.createEventLoop(), identity, peers.members);
-            channel = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX, peers.createEventLoop(), identity, peers.members, this);
+            channel = new PeerChannel(
+                    PeerChannel.FIRST_SHARD_CHANNEL_INDEX, peers.createEventLoop(), identity, peers.members, this);
             peers.startNode(node, List.of(rpc.getPeerChannel(), channel));
         }
 
