@@ -38,7 +38,13 @@ public record Mutation(
         /** A version that a write of the receiver replaced during a merge. From {@link ClusterVersion#V2}. */
         DISPLACED_DOCUMENT(10),
         /** As {@link #DISPLACED_DOCUMENT}, for a delete. */
-        DISPLACED_TOMBSTONE(11);
+        DISPLACED_TOMBSTONE(11),
+        /** As {@link #MERGE_DOCUMENT}, for a version whose content is lost. From {@link ClusterVersion#V2}. */
+        MERGE_LOST(12),
+        /** As {@link #DISPLACED_DOCUMENT}, for a version whose content is lost. */
+        DISPLACED_LOST(13),
+        /** Asks for the vector that the version's site has lost, or answers with it. From {@link ClusterVersion#V2}. */
+        VECTOR_EXCHANGE(14);
 
         private static final Kind[] KINDS = values();
 
@@ -71,7 +77,7 @@ public record Mutation(
         }
 
         public boolean isDisplaced() {
-            return this == DISPLACED_DOCUMENT || this == DISPLACED_TOMBSTONE;
+            return this == DISPLACED_DOCUMENT || this == DISPLACED_TOMBSTONE || this == DISPLACED_LOST;
         }
 
         public boolean isBodyOmitted() {

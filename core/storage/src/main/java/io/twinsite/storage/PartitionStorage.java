@@ -1,7 +1,9 @@
 package io.twinsite.storage;
 
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The applied state of one replica. Only the owning shard's thread may use it and the objects that it returns.
@@ -19,6 +21,9 @@ public interface PartitionStorage {
 
     /** Returns the record table with {@code tableId} in [0, {@link #TABLE_COUNT}). */
     RecordTable getTable(int tableId);
+
+    /** Stores a document whose content reads as damaged, and whose metadata does too if it is null. */
+    void putLostDocument(Key key, @Nullable DocumentMetadata metadata);
 
     /** Marks an entry boundary: the state now reflects exactly the log entries up to {@code appliedIndex}. */
     void markApplied(long appliedIndex);

@@ -2,6 +2,7 @@ package io.twinsite.distribution.http;
 
 import static io.twinsite.distribution.fixture.Conditions.waitUntilAsserted;
 import static io.twinsite.distribution.http.ApiAssertions.assertProblem;
+import static io.twinsite.distribution.http.ApiAssertions.fetchLines;
 import static io.twinsite.distribution.http.StatusAssertions.waitForAlert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,11 +11,13 @@ import io.twinsite.distribution.fixture.SegmentFiles;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -23,6 +26,7 @@ class LostDocumentIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
+    private static final String DAMAGED_KEY = "key-with-lost-metadata";
     private static final List<String> EAST_NODES = List.of("east-1", "east-2", "east-3");
     private static final List<String> ALL_NODES = List.of("east-1", "east-2", "east-3", "west-1", "west-2", "west-3");
 
@@ -30,10 +34,12 @@ class LostDocumentIT {
     void namesLostKeysUntilTheyAreRepairedReplacedOrAccepted() {
         List<String> keys = List.of("repaired", "replaced", "accepted");
         keys.forEach(key -> CLUSTER.putDocument("east", key, getBody(key)));
+        CLUSTER.putDocument("west", DAMAGED_KEY, "{}");
         CLUSTER.assertSitesIdentical();
         var segments = new SegmentFiles(CLUSTER);
         segments.waitForFlush("east", ALL_NODES);
         ALL_NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        EAST_NODES.forEach(node -> segments.flipBit(node, DAMAGED_KEY));
         for (String key : keys) {
             (key.equals("repaired") ? EAST_NODES : ALL_NODES).forEach(node -> segments.flipBit(node, getBody(key)));
         }
@@ -41,9 +47,10 @@ class LostDocumentIT {
         CLUSTER.startNodes(ALL_NODES.toArray(String[]::new));
         ApiClient east = CLUSTER.getClient("east");
 
-        keys.forEach(key -> waitUntilAsserted(
-                () -> assertProblem(east, ApiRequest.get(ApiPaths.DOCUMENT, key), ProblemCode.DATA_LOST)));
-        waitForAlert(CLUSTER, Alert.Cause.DATA_LOST, "document_count=3");
+        Stream.concat(keys.stream(), Stream.of(DAMAGED_KEY))
+                .forEach(key -> waitUntilAsserted(
+                        () -> assertProblem(east, ApiRequest.get(ApiPaths.DOCUMENT, key), ProblemCode.DATA_LOST)));
+        waitForAlert(CLUSTER, Alert.Cause.DATA_LOST, "document_count=4");
         assertThat(CLUSTER.runTwinsite("status").stdout()).containsPattern("(?m)^repaired +east/\\d+ +west-");
         assertThat(CLUSTER.runTwinsite("document", "accept-loss", "repaired")
                         .assertExitCode(1)
@@ -56,6 +63,13 @@ class LostDocumentIT {
                         .assertExitCode(1)
                         .stderr())
                 .contains("not lost");
+        assertThat(CLUSTER.runTwinsite("verify").stdout())
+                .contains("key=replaced", "key=accepted", "key=" + DAMAGED_KEY);
+        waitUntilAsserted(() -> assertThat(fetchLines(east, ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class))
+                .filteredOn(change -> change.kind() == ChangeJson.Kind.LOST)
+                .extracting(ChangeJson::key)
+                .containsExactly(DAMAGED_KEY));
+        CLUSTER.putDocument("east", DAMAGED_KEY, "{}");
         CLUSTER.putDocument("east", "replaced", "{}");
         waitUntilAsserted(() -> CLUSTER.runTwinsite("document", "accept-loss", "accepted", "--yes")
                 .assertSuccess());

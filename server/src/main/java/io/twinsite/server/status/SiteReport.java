@@ -11,6 +11,7 @@ import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import io.twinsite.server.status.ShardReport.BlockedGroup;
 import io.twinsite.server.status.ShardReport.LedPartition;
 import io.twinsite.shard.NodeId;
+import io.twinsite.shard.repair.RepairStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,6 +53,14 @@ public final class SiteReport {
 
     public Site getSite() {
         return site;
+    }
+
+    public Set<Integer> findPartitionsWithLostDocuments() {
+        return getNodeReports().stream()
+                .flatMap(NodeReport::streamDamage)
+                .flatMap(damage -> damage.records().lostDocuments().stream())
+                .map(RepairStatus.LostDocument::partition)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the partitions whose leaders answered, in order. */

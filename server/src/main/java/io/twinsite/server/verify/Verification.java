@@ -111,10 +111,13 @@ final class Verification {
     }
 
     private static long countPendingWrites(SiteReport site) {
+        // The writes behind lost metadata stay queued until an operator acts.
+        Set<Integer> partitionsWithLoss = site.findPartitionsWithLostDocuments();
         return site.getBacklogs().stream()
                         .mapToLong(StreamStatus::unreleasedCount)
                         .sum()
                 + site.getLedPartitions().stream()
+                        .filter(partition -> !partitionsWithLoss.contains(partition.partition()))
                         .mapToLong(partition -> partition.status().deferredCount())
                         .sum();
     }

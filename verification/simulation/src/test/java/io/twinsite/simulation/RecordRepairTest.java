@@ -14,6 +14,7 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.ScanPage;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flips a bit in a document's key, which destroys its metadata, or in its body. */
@@ -130,6 +132,19 @@ class RecordRepairTest {
         assertThat(findReplica(emptyNode).listDocuments())
                 .hasSize(1)
                 .isEqualTo(getLeader().listDocuments());
+    }
+
+    @Test
+    void namesUnshippedLostDocumentFromBacklog() {
+        scenario.cutLink();
+        putDocument(EAST, NEW_BODY);
+        restartEast();
+        flipBits(eastNodes, KEY_TEXT);
+
+        assertThat(getLeader().hasIntactDocuments()).isFalse();
+
+        scenario.waitUntil(() -> getStatus(getLeader()).lostDocumentCount() == 1);
+        assertThat(getStatus(getLeader()).lostDocuments().getFirst().key()).isEqualTo(KEY);
     }
 
     @Test
@@ -272,6 +287,62 @@ class RecordRepairTest {
         assertThat(feedKeys).isEqualTo(expectedKeys);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sitesConvergeAfterLostMetadataIsReplaced(boolean acceptsLoss) {
+        putDocument(WEST, BODY);
+        restartEast();
+        var healLink = scenario.cutLink();
+        loseDocument(KEY_TEXT);
+
+        if (acceptsLoss) {
+            assertThat(acceptLoss()).isInstanceOf(Response.Written.class);
+        } else {
+            putDocument(EAST, NEW_BODY);
+        }
+        healLink.run();
+
+        assertSitesConverge();
+    }
+
+    @ParameterizedTest
+    @CsvSource({KEY_TEXT + ", false", BODY + ", true"})
+    void mergeWithRestoredSitePassesLostDocument(String target, boolean isLostAtRestoredSite) {
+        var westNodes = cluster.getNodes(WEST);
+        var backups = westNodes.stream()
+                .map(node -> node.getDisks().copyDurableState(scheduler.getRandom()))
+                .toList();
+        putDocument(EAST, BODY);
+        putDocument(WEST, BODY);
+        restartEast();
+        IntStream.range(0, westNodes.size())
+                .forEach(index -> westNodes.get(index).replaceDisks(backups.get(index)));
+        loseDocument(target);
+
+        westNodes.forEach(SimulatedNode::startProcess);
+        waitForMerge();
+
+        assertThat(getStatus(getLeader()).lostDocuments().getFirst().key()).isEqualTo(KEY);
+        assertThat(hasError(getDocument(WEST), ErrorCode.DATA_LOST)).isEqualTo(isLostAtRestoredSite);
+        putDocument(EAST, NEW_BODY);
+        assertSitesConverge();
+    }
+
+    @Test
+    void rebuildReplacesLostMetadata() {
+        loseDocument(KEY_TEXT);
+
+        var leader = getLeader();
+        leader.process()
+                .deliverInput(
+                        leader.group().partition(),
+                        _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+        waitForMerge();
+
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+        assertSitesConverge();
+    }
+
     @Test
     void appliesReplicatedWriteAfterRepairOfMetadata() {
         flipBits(List.of(getLeader().node()), KEY_TEXT);
@@ -312,6 +383,20 @@ class RecordRepairTest {
         eastNodes.forEach(SimulatedNode::cutPower);
         eastNodes.forEach(SimulatedNode::startProcess);
         scheduler.runFor(SETTLING_DURATION);
+    }
+
+    private void waitForMerge() {
+        scenario.waitUntil(() -> getLeader().getQueries().getStatus().recoveryState() != RecoveryState.NONE);
+        scenario.waitUntil(() -> getLeader().getQueries().getStatus().recoveryState() == RecoveryState.NONE);
+    }
+
+    private void assertSitesConverge() {
+        scenario.waitUntilQuiescent();
+        var east = ((Response.Found) getDocument(EAST)).document();
+        var west = ((Response.Found) getDocument(WEST)).document();
+        assertThat(east.metadata().version()).isEqualTo(west.metadata().version());
+        assertThat(east.metadata().vector()).isEqualTo(west.metadata().vector());
+        assertThat(east.content()).isEqualTo(west.content());
     }
 
     private void loseDocument(String target) {

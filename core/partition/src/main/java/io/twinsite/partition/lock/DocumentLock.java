@@ -87,10 +87,11 @@ final class DocumentLock {
         heldMismatches.holdReply(callback, mismatch);
     }
 
-    /** Returns a test of whether the entries that are queued now have landed. */
+    /** Returns a test of whether the entries that are queued now have landed, or wait for an operator. */
     BooleanSupplier watchQueuedEntries() {
         long endPosition = lockRecord.tailPosition;
-        return () -> lockRecord.headPosition >= endPosition;
+        return () ->
+                lockRecord.headPosition >= endPosition || services.damageGuard().isMetadataBeyondRepair(key);
     }
 
     /** Continues what the previous leader left: the lock's expiry, or the drain. */

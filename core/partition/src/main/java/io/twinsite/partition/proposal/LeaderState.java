@@ -58,7 +58,7 @@ public final class LeaderState {
         this.context = committed.getContext();
         this.log = log;
         this.proposals = new ProposalQueue(log, context.getSettings().entryFragmentBytes());
-        this.overlay = new Overlay(committed.getStorage());
+        this.overlay = new Overlay(committed.getPartition(), committed.getStorage());
         this.clock = new LeaderClock(this, committed.getClock().getOffsetNanos());
         header.copyFrom(committed.getHeader());
         proposedHeader.copyFrom(header);
@@ -100,6 +100,11 @@ public final class LeaderState {
     /** Returns the newest content as it is stored, which may be compressed. */
     public Content getContent(Key key) {
         return overlay.getContent(key);
+    }
+
+    /** Like {@link #getContent}, but returns null if the content is lost. */
+    public @Nullable Content findContent(Key key) {
+        return committed.getLostDocuments().readContent(() -> getContent(key));
     }
 
     public byte @Nullable [] getRecord(Table table, byte[] key) {

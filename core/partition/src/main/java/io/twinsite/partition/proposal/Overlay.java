@@ -1,12 +1,15 @@
 package io.twinsite.partition.proposal;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.Table;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.ScanOrder;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads from a leader's uncommitted effects first, and from committed storage otherwise. */
 final class Overlay {
+    /** Stands for the content after an {@link Effect.LoseContent}. No stored content has its encoding. */
+    private static final Content LOST_CONTENT = new Content(0, -1, new byte[0], Attributes.EMPTY);
+
+    private final int partition;
     private final PartitionStorage storage;
     private final Map<Key, PendingDocument> documents = new HashMap<>();
     private final Map<RecordId, Effect.SetRecord> records = new HashMap<>();
@@ -30,7 +37,8 @@ final class Overlay {
         }
     }
 
-    Overlay(PartitionStorage storage) {
+    Overlay(int partition, PartitionStorage storage) {
+        this.partition = partition;
         this.storage = storage;
     }
 
@@ -42,6 +50,10 @@ final class Overlay {
 
     Content getContent(Key key) {
         var pendingContent = getPendingContent(key);
+        if (LOST_CONTENT.equals(pendingContent)) {
+            throw new DamagedDocumentException(
+                    "the other site has lost the content: key=" + key, partition, ScanOrder.getPosition(key));
+        }
         if (pendingContent != null) {
             return pendingContent;
         }
@@ -68,6 +80,8 @@ final class Overlay {
                 documents.put(put.key(), new PendingDocument(effect, put.metadata(), getPendingContent(put.key())));
             case Effect.RemoveDocument remove ->
                 documents.put(remove.key(), new PendingDocument(effect, null, Content.EMPTY));
+            case Effect.LoseContent loss ->
+                documents.put(loss.key(), new PendingDocument(effect, loss.metadata(), LOST_CONTENT));
             case Effect.SetRecord set -> records.put(new RecordId(set.tableId(), set.key()), set);
             default -> {} // The mutation log is read only after commit.
         }
@@ -82,6 +96,7 @@ final class Overlay {
                 removeDocument(effect, write.document().key());
             case Effect.PutMetadata put -> removeDocument(effect, put.key());
             case Effect.RemoveDocument remove -> removeDocument(effect, remove.key());
+            case Effect.LoseContent loss -> removeDocument(effect, loss.key());
             case Effect.SetRecord set -> removeRecord(effect, new RecordId(set.tableId(), set.key()));
             default -> {}
         }

@@ -14,6 +14,7 @@ import io.twinsite.partition.shard.BackgroundQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.PendingLoads;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the versions that a peer which went backward replaces without having seen them, and streams them to that peer.
@@ -58,7 +59,7 @@ public final class DisplacedVersions {
                         && survivor.vector().coversVersion(version))
                 || isKnownToPeer(key, version);
         if (!isSeen) {
-            sendVersion(key, version, current.vector(), current.deleted(), state.getContent(key));
+            sendVersion(key, version, current.vector(), current.deleted(), state.findContent(key));
         }
     }
 
@@ -66,7 +67,11 @@ public final class DisplacedVersions {
     void sendBack(Mutation entry) {
         if (!isKnownToPeer(entry.key(), entry.version())) {
             sendVersion(
-                    entry.key(), entry.version(), entry.vector(), entry.kind().isTombstone(), entry.content());
+                    entry.key(),
+                    entry.version(),
+                    entry.vector(),
+                    entry.kind().isTombstone(),
+                    entry.kind() == Mutation.Kind.MERGE_LOST ? null : entry.content());
         }
     }
 
@@ -87,10 +92,12 @@ public final class DisplacedVersions {
         return !rows.isEmpty();
     }
 
-    private void sendVersion(Key key, Version version, VersionVector vector, boolean isDeleted, Content content) {
+    private void sendVersion(
+            Key key, Version version, VersionVector vector, boolean isDeleted, @Nullable Content content) {
         if (isFormatActive()) {
-            var kind = isDeleted ? Mutation.Kind.DISPLACED_TOMBSTONE : Mutation.Kind.DISPLACED_DOCUMENT;
-            state.appendMutation(kind, key, version, vector, content);
+            var liveKind = content == null ? Mutation.Kind.DISPLACED_LOST : Mutation.Kind.DISPLACED_DOCUMENT;
+            var kind = isDeleted ? Mutation.Kind.DISPLACED_TOMBSTONE : liveKind;
+            state.appendMutation(kind, key, version, vector, content == null ? Content.EMPTY : content);
             putRow(key, version);
         }
     }

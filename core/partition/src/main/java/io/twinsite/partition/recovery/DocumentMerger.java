@@ -75,8 +75,26 @@ public final class DocumentMerger {
                 documents.removeTombstone(entry.key(), current);
             }
         } else if (!entry.kind().isBodyOmitted()) {
-            versionWriter.storeVersion(entry, current, entry.vector());
+            versionWriter.storeVersion(restoreContent(entry, current), current, entry.vector());
         }
+    }
+
+    // This side may hold the last copy of the content that the sender has lost.
+    private Mutation restoreContent(Mutation entry, DocumentMetadata current) {
+        boolean isSameLostVersion = entry.kind() == Mutation.Kind.MERGE_LOST
+                && entry.version().equals(current.version())
+                && !current.deleted();
+        Content content = isSameLostVersion ? state.findContent(entry.key()) : null;
+        return content == null
+                ? entry
+                : new Mutation(
+                        entry.sequence(),
+                        Mutation.Kind.MERGE_DOCUMENT,
+                        entry.key(),
+                        entry.version(),
+                        entry.vector(),
+                        content,
+                        entry.createdMillis());
     }
 
     /**
@@ -90,9 +108,11 @@ public final class DocumentMerger {
 
     /** Returns whether {@code entry} holds exactly the document's present version and content. */
     public boolean isIdentical(Mutation entry, DocumentMetadata current) {
-        return entry.version().equals(current.version())
-                && entry.kind().isTombstone() == current.deleted()
-                && state.getBodyDecoder().isSameContent(entry.content(), state.getContent(entry.key()));
+        if (!entry.version().equals(current.version()) || entry.kind().isTombstone() != current.deleted()) {
+            return false;
+        }
+        Content content = state.findContent(entry.key());
+        return content != null && state.getBodyDecoder().isSameContent(entry.content(), content);
     }
 
     // The lost history may have held the conflict record of any write that the vector covers, even one from the future.
@@ -115,6 +135,7 @@ public final class DocumentMerger {
     private boolean isReissuedVersion(Mutation entry, DocumentMetadata current) {
         return entry.version().equals(current.version())
                 && entry.version().site() == state.getContext().getSite()
+                && entry.kind() != Mutation.Kind.MERGE_LOST
                 && !isIdentical(entry, current);
     }
 }

@@ -3,10 +3,11 @@ package io.twinsite.partition.recovery;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.LostRecord;
+import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.BackgroundQueue;
 import io.twinsite.partition.state.HeaderField;
-import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ScanOrder;
 import java.util.function.BiConsumer;
@@ -31,20 +32,37 @@ final class DocumentScan {
     boolean visitPage(BackgroundQueue queue, BiConsumer<Key, DocumentMetadata> visitor) {
         long position = state.getValue(HeaderField.MERGE_SCAN_POSITION);
         var documents = state.getCommitted().getStorage().getDocuments();
-        DocumentPage page = loads.tryRead(
-                state.getContext().getStorage(), () -> documents.scanDocuments(position, PAGE_DOCUMENTS, PAGE_BYTES));
+        ScanPage page = loads.tryRead(
+                state.getContext().getStorage(),
+                () -> state.getCommitted()
+                        .getLostDocuments()
+                        .readPage(
+                                PAGE_DOCUMENTS,
+                                /* awaitsPossibleCopy= */ true,
+                                count -> documents.scanDocuments(position, count, PAGE_BYTES)));
         if (page == null) {
             return true;
         }
         queue.consumeScanBudget();
         for (Document document : page.documents()) {
             queue.consumeBudget(document.content().getSizeBytes());
-            DocumentMetadata metadata = state.getMetadata(document.key());
-            if (metadata != null) {
-                visitor.accept(document.key(), metadata);
+            visitKey(document.key(), visitor);
+        }
+        // Only a write can end the loss of metadata, and the stream delivers that.
+        for (LostRecord lost : page.lostRecords()) {
+            if (lost.hasMetadata() && lost.key() != null) {
+                visitKey(lost.key(), visitor);
             }
         }
-        state.setValue(HeaderField.MERGE_SCAN_POSITION, page.isLast() ? ScanOrder.START : page.nextPosition());
-        return !page.isLast();
+        boolean hasMore = page.nextPosition() != ScanOrder.END;
+        state.setValue(HeaderField.MERGE_SCAN_POSITION, hasMore ? page.nextPosition() : ScanOrder.START);
+        return hasMore;
+    }
+
+    private void visitKey(Key key, BiConsumer<Key, DocumentMetadata> visitor) {
+        DocumentMetadata metadata = state.getMetadata(key);
+        if (metadata != null) {
+            visitor.accept(key, metadata);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.twinsite.partition.recovery;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
@@ -260,8 +261,11 @@ public final class MergeCoordinator {
     }
 
     private void sendDocument(Key key, DocumentMetadata metadata) {
-        var kind = metadata.deleted() ? Mutation.Kind.MERGE_TOMBSTONE : Mutation.Kind.MERGE_DOCUMENT;
-        state.appendMutation(kind, key, metadata.version(), metadata.vector(), state.getContent(key));
+        Content content = state.findContent(key);
+        var liveKind = content == null ? Mutation.Kind.MERGE_LOST : Mutation.Kind.MERGE_DOCUMENT;
+        var kind = metadata.deleted() ? Mutation.Kind.MERGE_TOMBSTONE : liveKind;
+        state.appendMutation(
+                kind, key, metadata.version(), metadata.vector(), content == null ? Content.EMPTY : content);
     }
 
     /** Ends the merge, after a rebuild has removed what the other side did not send. Returns whether work remains. */

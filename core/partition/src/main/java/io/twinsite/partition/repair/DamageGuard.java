@@ -1,8 +1,11 @@
 package io.twinsite.partition.repair;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Condition;
@@ -73,6 +76,11 @@ public final class DamageGuard {
             }
             return;
         }
+        if (!records.hasDamage(position)) {
+            // The entry that loses the content has not committed, so no repair would end the wait.
+            callback.accept(createFailure(request.key()));
+            return;
+        }
         var waiters = waitersByPosition.computeIfAbsent(position, _ -> new ArrayList<>());
         waiters.add(new Waiter(request, callback));
         state.getContext().getAdmission().addActiveRequests(1);
@@ -89,7 +97,7 @@ public final class DamageGuard {
     /** Deletes the document if it is lost. */
     public void acceptLoss(Key key, Consumer<Response> callback) {
         if (isLost(key) && isDamaged(key)) {
-            if (findResolvableMetadata(key) == null) {
+            if (isMetadataDamaged(key)) {
                 replaceLostMetadata(key);
             }
             submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
@@ -111,11 +119,16 @@ public final class DamageGuard {
         return lostDocuments.isLost(ScanOrder.getPosition(key));
     }
 
+    /** Returns whether only a put, a delete or a rebuild can give {@code key} metadata again. */
+    public boolean isMetadataBeyondRepair(Key key) {
+        return lostDocuments.isBeyondRepair(ScanOrder.getPosition(key)) && isMetadataDamaged(key);
+    }
+
     /** Returns the metadata against which to resolve the other site's mutation, or null if that must be deferred. */
     public @Nullable DocumentMetadata findResolvableMetadata(Key key) {
         try {
             if (merge.isMerging()) {
-                var _ = state.getContent(key);
+                var _ = state.findContent(key);
             }
             return documents.getMetadata(key);
         } catch (DamagedDocumentException _) {
@@ -124,13 +137,17 @@ public final class DamageGuard {
     }
 
     /**
-     * Throws {@link DamagedDocumentException} if the queue of {@code key} must wait for a repair. A lost body delays
-     * only a merge, because a queued write may replace it.
+     * Throws {@link DamagedDocumentException} if the queue of {@code key} must wait for a repair. A lost body does not
+     * delay it, because a queued write may replace it.
      */
     public void requireDrainable(Key key) {
+        records.nameKey(key);
+        if (merge.isRebuilding() && isMetadataBeyondRepair(key)) {
+            putPlaceholder(key, Version.NONE, clock.issueTimestamp());
+        }
         var _ = documents.getMetadata(key);
         if (merge.isMerging() || !isLost(key)) {
-            var _ = state.getContent(key);
+            var _ = state.findContent(key);
         }
     }
 
@@ -151,6 +168,15 @@ public final class DamageGuard {
         }
     }
 
+    private boolean isMetadataDamaged(Key key) {
+        try {
+            var _ = documents.getMetadata(key);
+            return false;
+        } catch (DamagedDocumentException _) {
+            return true;
+        }
+    }
+
     private static boolean replacesDocument(Request request) {
         return request instanceof Request.Write write
                 && write.condition().kind() == Condition.Kind.NONE
@@ -164,8 +190,15 @@ public final class DamageGuard {
                 Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
         var version = new Version(
                 Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
+        putPlaceholder(key, version, version.timestamp());
+        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+            state.appendMutation(Mutation.Kind.VECTOR_EXCHANGE, key, version, VersionVector.EMPTY, Content.EMPTY);
+        }
+    }
+
+    private void putPlaceholder(Key key, Version version, long cas) {
         var metadata = new DocumentMetadata(
-                version, VersionVector.EMPTY.withVersion(version), false, version.timestamp(), 0, Attributes.EMPTY);
+                version, VersionVector.EMPTY.withVersion(version), false, cas, 0, Attributes.EMPTY);
         state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
     }
 

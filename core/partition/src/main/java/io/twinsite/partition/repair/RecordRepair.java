@@ -4,9 +4,12 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.partition.loss.LostDocuments;
+import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.StoredDocument;
 import java.util.Objects;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * any replica of the same history at an index between them.
  */
 public final class RecordRepair implements LostDocuments.Loss {
+    private static final int BACKLOG_BYTES_PER_ROUND = 1 << 20;
+
     private final ReplicaRecords records;
     private final PartitionStorage storage;
     private final DocumentTable documents;
@@ -39,6 +44,7 @@ public final class RecordRepair implements LostDocuments.Loss {
     private boolean hasPossibleCopy;
     private long highestCopyTimestamp;
     private boolean hasStoredCopy;
+    private long nextBacklogSequence;
 
     RecordRepair(ReplicaRecords records, PartitionStorage storage, long position) {
         this.records = records;
@@ -89,6 +95,9 @@ public final class RecordRepair implements LostDocuments.Loss {
      * @param haveAllReplicasAnswered whether every other replica of this site answered the last round
      */
     public void markLost(boolean haveAllReplicasAnswered) {
+        if (key == null) {
+            searchBacklogForKey();
+        }
         isLost = true;
         isLostAtSite = haveAllReplicasAnswered;
         hasPossibleCopy = wasMetadataOffered || !haveAllReplicasAnswered;
@@ -144,6 +153,19 @@ public final class RecordRepair implements LostDocuments.Loss {
     void nameKey(Key candidate) {
         if (damaged != null && documents.computeFingerprint(candidate) == damaged.fingerprint()) {
             key = candidate;
+        }
+    }
+
+    // The other site cannot name a document that it has not received.
+    private void searchBacklogForKey() {
+        MutationLog backlog = storage.getMutationLog();
+        try {
+            for (Mutation mutation : backlog.readMutations(nextBacklogSequence, BACKLOG_BYTES_PER_ROUND)) {
+                nameKey(mutation.key());
+                nextBacklogSequence = mutation.sequence() + 1;
+            }
+        } catch (DamagedPartitionException _) {
+            // The storage reports the damage, and the next round reads again.
         }
     }
 

@@ -123,6 +123,10 @@ public final class ReplicaRecords {
         state.getStorage().requestFlush(() -> unflushedCopyCount--);
     }
 
+    boolean hasDamage(long position) {
+        return documents.inspectPosition(position).stream().anyMatch(StoredDocument::isDamaged);
+    }
+
     void requestRepair(long position) {
         waitListener.accept(position);
     }

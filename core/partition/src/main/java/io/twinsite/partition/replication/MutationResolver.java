@@ -18,6 +18,7 @@ import io.twinsite.partition.recovery.DisplacedVersions;
 import io.twinsite.partition.recovery.DocumentMerger;
 import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.HeaderField;
 
 /** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7, 9 and 10). */
@@ -54,6 +55,11 @@ public final class MutationResolver {
             resolveDeferredWrite(mutation, current);
         } else if (mutation.kind().isDisplaced()) {
             recordDisplacedVersion(mutation, current);
+        } else if (mutation.kind() == Mutation.Kind.VECTOR_EXCHANGE) {
+            // A rebuild copies whole vectors.
+            if (!merge.isRebuilding()) {
+                new VectorExchange(state, documents).handleEntry(mutation, current);
+            }
         } else if (merge.isCopying()) {
             merger.copyDocument(mutation, current);
         } else if (mutation.kind() == Mutation.Kind.PURGE) {
@@ -131,6 +137,10 @@ public final class MutationResolver {
         }
         boolean isTombstone = entry.kind().isTombstone();
         documents.writeReplicated(entry.key(), current, entry.version(), vector, isTombstone ? null : entry.content());
+        if (entry.kind() == Mutation.Kind.MERGE_LOST) {
+            // Keeping an older version would answer reads with stale data.
+            state.addEffect(new Effect.LoseContent(entry.key(), documents.getMetadata(entry.key())));
+        }
         if (isTombstone && entry.version().site() != state.getContext().getSite()) {
             TombstonePurger.indexTombstone(state, entry.key(), entry.version());
         }
@@ -169,7 +179,7 @@ public final class MutationResolver {
         }
         BodyState bodyState = switch (write.kind()) {
             case ELIDED -> BodyState.PENDING;
-            case DISCARDED -> BodyState.DISCARDED;
+            case DISCARDED, DISPLACED_LOST -> BodyState.DISCARDED;
             default -> BodyState.PRESENT;
         };
         if (bodyState == BodyState.PENDING) {

@@ -222,6 +222,7 @@ public final class AppliedState {
                 storage.getDocuments().removeDocument(remove.key());
                 changeFeed.recordRemoval(remove.changeSequence());
             }
+            case Effect.LoseContent loss -> storage.putLostDocument(loss.key(), loss.metadata());
             case Effect.AppendMutation append -> appendMutation(append.mutation());
             case Effect.ReplaceMutation replace -> storage.getMutationLog().replaceMutation(replace.mutation());
             case Effect.SetRecord set -> setRecord(set);

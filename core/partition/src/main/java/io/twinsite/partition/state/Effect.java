@@ -21,6 +21,9 @@ public sealed interface Effect {
     /** Replaces a document's metadata. Only an import appears in the change feed. */
     record PutMetadata(Key key, DocumentMetadata metadata, boolean isImport) implements Effect {}
 
+    /** Makes the content of a document read as damaged, because the other site has lost it. */
+    record LoseContent(Key key, DocumentMetadata metadata) implements Effect {}
+
     /** Removes the tombstone that has {@code changeSequence}. */
     record RemoveDocument(Key key, long changeSequence) implements Effect {
         /** The {@code changeSequence} in an entry of format version 1, which does not log it. */

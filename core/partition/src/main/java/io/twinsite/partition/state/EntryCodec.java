@@ -25,6 +25,7 @@ public final class EntryCodec {
     private static final int DELETE_RECORD = 7;
     private static final int REPLACE_MUTATION = 12;
     private static final int REMOVE_SEQUENCED_DOCUMENT = 13;
+    private static final int LOSE_CONTENT = 20;
 
     /** Release 0.1.1 logged a removal's change sequence as a record of this table, directly before the removal. */
     private static final int REMOVED_SEQUENCE_TABLE_ID = 9;
@@ -53,6 +54,8 @@ public final class EntryCodec {
                     case Effect.ReplicatedWrite write -> getPayloadBytes(write.document());
                     case Effect.PutMetadata put ->
                         put.metadata().localAttributes().getSizeBytes();
+                    case Effect.LoseContent loss ->
+                        loss.metadata().localAttributes().getSizeBytes();
                     case Effect.RemoveDocument remove -> remove.key().getBytes().length;
                     case Effect.AppendMutation append -> append.mutation().getSizeBytes();
                     case Effect.ReplaceMutation replace -> replace.mutation().getSizeBytes();
@@ -102,6 +105,7 @@ public final class EntryCodec {
             case REMOVE_DOCUMENT ->
                 new Effect.RemoveDocument(Key.readFrom(reader), Effect.RemoveDocument.UNKNOWN_SEQUENCE);
             case REMOVE_SEQUENCED_DOCUMENT -> new Effect.RemoveDocument(Key.readFrom(reader), reader.readVarLong());
+            case LOSE_CONTENT -> new Effect.LoseContent(Key.readFrom(reader), DocumentMetadata.readFrom(reader));
             case APPEND_MUTATION -> new Effect.AppendMutation(Mutation.readFrom(reader));
             case REPLACE_MUTATION -> new Effect.ReplaceMutation(Mutation.readFrom(reader));
             case PUT_RECORD -> readRecordOrRemoval(reader);
@@ -152,6 +156,11 @@ public final class EntryCodec {
                 put.key().writeTo(writer);
                 put.metadata().writeTo(writer);
                 writer.writeBoolean(put.isImport());
+            }
+            case Effect.LoseContent loss -> {
+                writer.writeByte(LOSE_CONTENT);
+                loss.key().writeTo(writer);
+                loss.metadata().writeTo(writer);
             }
             case Effect.RemoveDocument remove -> writeRemoval(formatVersion, remove, writer);
             case Effect.AppendMutation append -> {

@@ -2,6 +2,7 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.PartitionStorage;
@@ -90,6 +91,15 @@ final class BufferedPartition implements PartitionStorage {
     @Override
     public BufferedTable getTable(int tableId) {
         return tables[tableId];
+    }
+
+    @Override
+    public void putLostDocument(Key key, @Nullable DocumentMetadata metadata) {
+        documents.removeDocument(key);
+        documents.putDamagedRecord(key);
+        if (metadata != null) {
+            documents.putMetadata(key, metadata);
+        }
     }
 
     @Override

@@ -54,11 +54,8 @@ final class SnapshotReader implements SnapshotImport {
     }
 
     private void readLostDocument(ByteReader reader) {
-        Key key = Key.readFrom(reader);
-        partition.getDocuments().putDamagedRecord(key);
-        if (reader.readBoolean()) {
-            partition.getDocuments().putMetadata(key, DocumentMetadata.readFrom(reader));
-        }
+        partition.putLostDocument(
+                Key.readFrom(reader), reader.readBoolean() ? DocumentMetadata.readFrom(reader) : null);
     }
 
     private void readMutation(ByteReader reader) {

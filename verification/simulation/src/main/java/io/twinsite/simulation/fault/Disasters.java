@@ -70,12 +70,7 @@ final class Disasters {
             return Fault.SKIPPED;
         }
         List<SimulatedNode> nodes = pickTwoNodes();
-        // The recovery discards both nodes' data, so a record that is damaged on the survivor would lose all three
-        // copies. Only a client's write or an operator ends such a loss (docs/repair.md).
-        if (cluster.getNodes(site).stream()
-                .anyMatch(node -> !nodes.contains(node) && diskFaults.mayHaveDamagedRecords(node))) {
-            return Fault.SKIPPED;
-        }
+
         recordDisaster(Kind.PARTIAL);
         nodes.forEach(SimulatedNode::cutPower);
         scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), this::forceRecovery);

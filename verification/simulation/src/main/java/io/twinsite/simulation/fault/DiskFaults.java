@@ -10,10 +10,8 @@ import io.twinsite.simulation.cluster.SimulatedVolume;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,8 +29,6 @@ final class DiskFaults {
     private final Backups backups;
     /** By site, the nodes that most recently lost data. */
     private final Map<Site, List<SimulatedNode>> damagedNodes = new TreeMap<>();
-    /** The nodes whose segments were ever damaged. An old disk can bring that damage back. */
-    private final Set<SimulatedNode> nodesWithSegmentFaults = new HashSet<>();
 
     DiskFaults(SimulatedCluster cluster, Backups backups) {
         this.cluster = cluster;
@@ -71,11 +67,6 @@ final class DiskFaults {
     /** Counts every node of {@code site} as damaged, because a restored backup may already include a lost disk. */
     void recordDisaster(Site site) {
         damagedNodes.put(site, cluster.getNodes(site));
-    }
-
-    /** Returns whether {@code node} may still need another replica's copy of a document record. */
-    boolean mayHaveDamagedRecords(SimulatedNode node) {
-        return nodesWithSegmentFaults.contains(node) && !isRecovered(node);
     }
 
     Runnable wipeNodes(List<SimulatedNode> nodes) {
@@ -180,7 +171,6 @@ final class DiskFaults {
     // Most of a segment is garbage, so it takes several faults to hit a live record.
     private Runnable damageSegments(SimulatedNode node, BiConsumer<MemoryDisk, RandomGenerator> damage) {
         return loseData(List.of(node), _ -> {
-            nodesWithSegmentFaults.add(node);
             var random = cluster.getScheduler().getRandom();
             for (int count = random.nextInt(MAX_SEGMENT_FAULTS); count >= 0; count--) {
                 damage.accept(node.getDisks().engine().segmentDisk(), random);

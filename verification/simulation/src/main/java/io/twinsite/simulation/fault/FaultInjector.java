@@ -25,6 +25,7 @@ public final class FaultInjector {
     private final Scheduler scheduler;
     private final Consumer<String> logger;
     private final Backups backups;
+    private final DamageOperator damageOperator;
     private final Duration maxInterval;
     private final List<Fault> faults = new ArrayList<>();
     private final SortedMap<Integer, Runnable> undoActions = new TreeMap<>();
@@ -44,6 +45,7 @@ public final class FaultInjector {
         faults.addAll(new NetworkFaults(cluster).listFaults());
         faults.addAll(new DegradationFaults(cluster).listFaults());
 
+        damageOperator = new DamageOperator(cluster, disasterListener);
         double enabledShare = scheduler.getRandom().nextDouble(0.15, 0.8);
         faults.removeIf(_ -> !scheduler.drawBoolean(enabledShare));
         if (scheduler.drawBoolean(DISASTER_RUN_PROBABILITY)) {
@@ -62,6 +64,7 @@ public final class FaultInjector {
 
     public void healFaults() {
         isStopped = true;
+        damageOperator.scheduleInspection();
         List.copyOf(undoActions.keySet()).forEach(this::undoFault);
     }
 
