@@ -3,7 +3,6 @@ package io.twinsite.storage.index;
 import io.twinsite.storage.segment.Location;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.LongConsumer;
 
@@ -12,7 +11,7 @@ import java.util.function.LongConsumer;
  *
  * @param position the key's 32-bit scan position
  * @param fingerprint the key's 64-bit hash under the engine's secret seed
- * @param metadataLocation the record with the current metadata; {@link Location#NONE} in a removal
+ * @param metadataLocation the record with the current metadata
  * @param contentLocation the record with the current content; the same record unless only the metadata changed since
  */
 public record IndexEntry(long position, long fingerprint, long metadataLocation, long contentLocation) {
@@ -52,36 +51,24 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
         return readMetadataLocation(slots, slot) != Location.NONE;
     }
 
-    static IndexEntry readFrom(ByteBuffer buffer) {
-        return new IndexEntry(
-                Integer.toUnsignedLong(buffer.getInt()), buffer.getLong(), buffer.getLong(), buffer.getLong());
+    static void readSlot(MemorySegment slots, long slot, IndexChange target) {
+        target.setEntry(
+                readPosition(slots, slot),
+                readFingerprint(slots, slot),
+                readMetadataLocation(slots, slot),
+                readContentLocation(slots, slot));
     }
 
-    void writeTo(ByteBuffer buffer) {
-        buffer.putInt((int) position)
-                .putLong(fingerprint)
-                .putLong(metadataLocation)
-                .putLong(contentLocation);
-    }
-
-    void writeSlot(MemorySegment slots, long slot) {
-        slots.set(INT, slot * BYTES, (int) position);
-        slots.set(LONG, slot * BYTES + FINGERPRINT_OFFSET, fingerprint);
-        slots.set(LONG, slot * BYTES + METADATA_LOCATION_OFFSET, metadataLocation);
-        slots.set(LONG, slot * BYTES + CONTENT_LOCATION_OFFSET, contentLocation);
-    }
-
-    public IndexEntry withLocations(long newMetadataLocation, long newContentLocation) {
-        return new IndexEntry(position, fingerprint, newMetadataLocation, newContentLocation);
+    static void writeSlot(MemorySegment slots, long slot, IndexChange change) {
+        slots.set(INT, slot * BYTES, (int) change.position);
+        slots.set(LONG, slot * BYTES + FINGERPRINT_OFFSET, change.fingerprint);
+        slots.set(LONG, slot * BYTES + METADATA_LOCATION_OFFSET, change.metadataLocation);
+        slots.set(LONG, slot * BYTES + CONTENT_LOCATION_OFFSET, change.contentLocation);
     }
 
     /** Returns whether the entry has metadata but no content record. */
     public boolean lacksContent() {
-        return contentLocation == Location.NONE && !isRemoval();
-    }
-
-    boolean isRemoval() {
-        return metadataLocation == Location.NONE;
+        return contentLocation == Location.NONE;
     }
 
     /** Reports each distinct record that the entry refers to. */

@@ -50,6 +50,7 @@ final class IndexJournal {
      * @throws DamagedPartitionException if a row is unreadable, malformed or missing from its sequence
      */
     void recoverSlices(KeyValueReader store, IndexSlice[] slices) {
+        var change = new IndexChange();
         readValues(store, checkpointSpace, (checkpoint, sliceIndex) -> {
             // The slices get their first checkpoints in ascending order.
             verifyRow(
@@ -63,7 +64,7 @@ final class IndexJournal {
             checkpointChunkNumbers[(int) sliceIndex] = checkpoint.getLong();
             slice.reserveEntries(checkpoint.remaining() / IndexEntry.BYTES);
             while (checkpoint.hasRemaining()) {
-                slice.applyEntry(IndexEntry.readFrom(checkpoint));
+                slice.applyChange(change.readFrom(checkpoint));
             }
         });
         readValues(store, chunkSpace, (chunk, chunkNumber) -> {
@@ -79,10 +80,9 @@ final class IndexJournal {
             // The count is not persisted. Restarting it would let frequent restarts postpone every checkpoint.
             changesUntilCheckpoint = 1;
             while (chunk.hasRemaining()) {
-                IndexEntry entry = IndexEntry.readFrom(chunk);
-                int sliceIndex = IndexSlice.getSliceIndex(entry.position());
+                int sliceIndex = IndexSlice.getSliceIndex(change.readFrom(chunk).position);
                 if (chunkNumber >= checkpointChunkNumbers[sliceIndex]) {
-                    slices[sliceIndex].applyEntry(entry);
+                    slices[sliceIndex].applyChange(change);
                 }
             }
         });
@@ -94,12 +94,12 @@ final class IndexJournal {
         }
     }
 
-    /** Records {@code entry}, which was just applied to {@code slices}. */
-    void appendEntry(IndexEntry entry, IndexSlice[] slices) {
+    /** Records {@code change}, which was just applied to {@code slices}. */
+    void appendChange(IndexChange change, IndexSlice[] slices) {
         if (!openChunk.hasRemaining()) {
             openChunk = ByteBuffer.allocate(openChunk.capacity() * 2).put(openChunk.flip());
         }
-        entry.writeTo(openChunk);
+        change.writeTo(openChunk);
         if (--changesUntilCheckpoint == 0) {
             int sliceIndex = findOldestCheckpoint();
             if (checkpointChunkNumbers[sliceIndex] < openChunkNumber) {

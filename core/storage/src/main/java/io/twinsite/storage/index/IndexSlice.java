@@ -20,6 +20,8 @@ final class IndexSlice {
     private static final int POSITION_BITS = 26;
     static final int COUNT = 1 << (Integer.SIZE - POSITION_BITS);
 
+    static final int NO_SLOT = -1;
+
     private static final double MAX_LOAD = 0.85;
     private static final double LOAD_AFTER_RESIZE = 0.65;
     private static final double MIN_LOAD = 0.2;
@@ -45,15 +47,24 @@ final class IndexSlice {
         return hasPosition(slot, position) ? IndexEntry.readSlot(slots, slot) : null;
     }
 
-    @Nullable
-    IndexEntry findEntryByLocation(long position, long location) {
+    /** Returns the slot of the entry at {@code position} that refers to {@code location}, or {@link #NO_SLOT}. */
+    int findSlotByLocation(long position, long location) {
         for (int slot = findLowerBound(position); hasPosition(slot, position); slot++) {
-            IndexEntry entry = IndexEntry.readSlot(slots, slot);
-            if (entry.metadataLocation() == location || entry.contentLocation() == location) {
-                return entry;
+            if (IndexEntry.readMetadataLocation(slots, slot) == location
+                    || IndexEntry.readContentLocation(slots, slot) == location) {
+                return slot;
             }
         }
-        return null;
+        return NO_SLOT;
+    }
+
+    /** Copies {@code slot} to {@code target}, or returns false unless it has an entry at {@code position}. */
+    boolean tryReadSlot(int slot, long position, IndexChange target) {
+        if (slot == NO_SLOT || !hasPosition(slot, position)) {
+            return false;
+        }
+        IndexEntry.readSlot(slots, slot, target);
+        return true;
     }
 
     /** Returns an arbitrary value from the three cache lines that a lookup of {@code position} reads first. */
@@ -66,21 +77,21 @@ final class IndexSlice {
                         + IndexEntry.readFingerprint(slots, slot + 4);
     }
 
-    /** Inserts, replaces or removes the entry's key. */
-    void applyEntry(IndexEntry entry) {
-        applyEntry(findSlot(entry.position(), entry.fingerprint()), entry);
+    /** Inserts, replaces or removes the key of {@code change}. */
+    void applyChange(IndexChange change) {
+        applyChange(findSlot(change.position, change.fingerprint), change);
     }
 
-    /** Like {@link #applyEntry(IndexEntry)}, given the key's result of {@link #findSlot}. */
-    void applyEntry(int slot, IndexEntry entry) {
-        if (!hasPosition(slot, entry.position())) {
-            if (!entry.isRemoval()) {
-                insertEntry(slot, entry);
+    /** Like {@link #applyChange(IndexChange)}, given the key's result of {@link #findSlot}. */
+    void applyChange(int slot, IndexChange change) {
+        if (!hasPosition(slot, change.position)) {
+            if (!change.isRemoval()) {
+                insertEntry(slot, change);
             }
-        } else if (entry.isRemoval()) {
+        } else if (change.isRemoval()) {
             removeSlot(slot);
         } else {
-            entry.writeSlot(slots, slot);
+            IndexEntry.writeSlot(slots, slot, change);
         }
     }
 
@@ -94,7 +105,7 @@ final class IndexSlice {
         return hasPosition(slot, position) ? IndexEntry.readContentLocation(slots, slot) : Location.NONE;
     }
 
-    /** Copies the entries in scan order. A slot has the format of {@link IndexEntry#writeTo}. */
+    /** Copies the entries in scan order. A slot has the format of {@link IndexChange#writeTo}. */
     void copyEntries(byte[] target, int targetOffset) {
         int offset = targetOffset;
         for (int slot = 0; slot < slotCount; slot++) {
@@ -184,7 +195,7 @@ final class IndexSlice {
         for (int slot = 0; slot < slotCount; slot++) {
             if (isOccupied(slot)) {
                 newSlot = Math.max(newSlot, getHomeSlotOfEntry(slot));
-                IndexEntry.readSlot(slots, slot).writeSlot(newSlots, newSlot++);
+                MemorySegment.copy(slots, getOffset(slot), newSlots, getOffset(newSlot++), getOffset(1));
             }
         }
         NativeMemory.freeMemory(slots);
@@ -192,18 +203,18 @@ final class IndexSlice {
         slotCount = newSlotCount;
     }
 
-    private void insertEntry(int slot, IndexEntry entry) {
+    private void insertEntry(int slot, IndexChange change) {
         int freeSlot = slot;
         while (isOccupied(freeSlot)) {
             freeSlot++;
         }
         if (freeSlot == slotCount || entryCount >= homeSlotCount * MAX_LOAD) {
             resizeTable(entryCount, LOAD_AFTER_RESIZE);
-            applyEntry(entry);
+            applyChange(change);
             return;
         }
         moveSlots(slot, slot + 1, freeSlot - slot);
-        entry.writeSlot(slots, slot);
+        IndexEntry.writeSlot(slots, slot, change);
         entryCount++;
     }
 

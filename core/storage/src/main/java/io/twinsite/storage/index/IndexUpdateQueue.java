@@ -1,6 +1,7 @@
 package io.twinsite.storage.index;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Delays one shard's index changes until a few dozen can be applied together. A change is dominated by cache misses,
@@ -12,7 +13,8 @@ public final class IndexUpdateQueue {
     private final PartitionIndex[] indexes;
     private final boolean[] hasQueuedEntry;
     private final int[] partitions = new int[CAPACITY];
-    private final IndexEntry[] entries = new IndexEntry[CAPACITY];
+    private final IndexChange[] changes =
+            Stream.generate(IndexChange::new).limit(CAPACITY).toArray(IndexChange[]::new);
     private int entryCount;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
@@ -31,10 +33,12 @@ public final class IndexUpdateQueue {
         return indexes[partition];
     }
 
-    public void enqueueEntry(int partition, IndexEntry entry) {
+    /** An entry without a {@code metadataLocation} removes its key. One without a {@code contentLocation} keeps the current one. */
+    public void enqueueEntry(
+            int partition, long position, long fingerprint, long metadataLocation, long contentLocation) {
         hasQueuedEntry[partition] = true;
         partitions[entryCount] = partition;
-        entries[entryCount] = entry;
+        changes[entryCount].setEntry(position, fingerprint, metadataLocation, contentLocation);
         if (++entryCount == CAPACITY) {
             applyQueuedEntries();
         }
@@ -42,10 +46,10 @@ public final class IndexUpdateQueue {
 
     public void applyQueuedEntries() {
         for (int index = 0; index < entryCount; index++) {
-            cacheLoadSink += indexes[partitions[index]].loadCacheLines(entries[index].position());
+            cacheLoadSink += indexes[partitions[index]].loadCacheLines(changes[index].position);
         }
         for (int index = 0; index < entryCount; index++) {
-            indexes[partitions[index]].applyEntry(entries[index]);
+            indexes[partitions[index]].applyChange(changes[index]);
             hasQueuedEntry[partitions[index]] = false;
         }
         entryCount = 0;

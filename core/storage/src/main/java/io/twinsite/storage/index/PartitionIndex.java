@@ -5,6 +5,7 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.BufferedComponent;
 import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
+import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.SegmentTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,10 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<IndexSlice> discardedSlices = new ArrayList<>();
+
+    /** The result of the latest lookup under the monitor. */
+    private final IndexChange current = new IndexChange();
+
     private volatile boolean isLost;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
@@ -70,7 +75,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     /** Returns whether an entry at {@code position} refers to the record at {@code location}. */
     public synchronized boolean isRecordLive(long position, long location) {
-        return getSlice(position).findEntryByLocation(position, location) != null;
+        return tryReadEntryOfRecord(position, location);
     }
 
     public synchronized @Nullable IndexEntry findEntry(long position, long fingerprint) {
@@ -86,20 +91,21 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     }
 
     /** Inserts, replaces or removes a key. A change without a content location keeps the current one. */
-    synchronized void applyEntry(IndexEntry change) {
-        IndexSlice slice = getSlice(change.position());
-        int slot = slice.findSlot(change.position(), change.fingerprint());
-        long oldMetadataLocation = slice.getMetadataLocation(slot, change.position());
-        long oldContentLocation = slice.getContentLocation(slot, change.position());
-        IndexEntry entry =
-                change.lacksContent() ? change.withLocations(change.metadataLocation(), oldContentLocation) : change;
-        for (Snapshot snapshot : snapshots) {
-            snapshot.preserveSlice(IndexSlice.getSliceIndex(entry.position()));
+    synchronized void applyChange(IndexChange change) {
+        IndexSlice slice = getSlice(change.position);
+        int slot = slice.findSlot(change.position, change.fingerprint);
+        long oldMetadataLocation = slice.getMetadataLocation(slot, change.position);
+        long oldContentLocation = slice.getContentLocation(slot, change.position);
+        if (change.contentLocation == Location.NONE && !change.isRemoval()) {
+            change.contentLocation = oldContentLocation;
         }
-        slice.applyEntry(slot, entry);
-        journal.appendEntry(entry, slices);
+        for (Snapshot snapshot : snapshots) {
+            snapshot.preserveSlice(IndexSlice.getSliceIndex(change.position));
+        }
+        slice.applyChange(slot, change);
+        journal.appendChange(change, slices);
         // Retaining first keeps a segment that both entries refer to from appearing empty.
-        entry.forEachLocation(recordRetainer);
+        IndexEntry.forEachLocation(change.metadataLocation, change.contentLocation, recordRetainer);
         IndexEntry.forEachLocation(oldMetadataLocation, oldContentLocation, recordReleaser);
     }
 
@@ -117,7 +123,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     public synchronized void selectLiveRecords(RecordMoves candidates, int fromIndex, int toIndex, RecordMoves moves) {
         prefetchEntries(candidates, fromIndex, toIndex);
         for (int index = fromIndex; index < toIndex; index++) {
-            if (findMovedEntry(candidates, index) != null) {
+            if (tryReadMovedEntry(candidates, index)) {
                 moves.addRecord(candidates.getPosition(index), candidates.getOldLocation(index));
             }
         }
@@ -127,11 +133,10 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     public synchronized void relocateRecords(RecordMoves moves, int fromIndex, int toIndex) {
         prefetchEntries(moves, fromIndex, toIndex);
         for (int index = fromIndex; index < toIndex; index++) {
-            IndexEntry entry = findMovedEntry(moves, index);
-            if (entry != null) {
-                applyEntry(entry.withLocations(
-                        moves.mapLocation(index, entry.metadataLocation()),
-                        moves.mapLocation(index, entry.contentLocation())));
+            if (tryReadMovedEntry(moves, index)) {
+                current.metadataLocation = moves.mapLocation(index, current.metadataLocation);
+                current.contentLocation = moves.mapLocation(index, current.contentLocation);
+                applyChange(current);
             }
         }
     }
@@ -181,9 +186,14 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return slices[IndexSlice.getSliceIndex(position)];
     }
 
-    private @Nullable IndexEntry findMovedEntry(RecordMoves moves, int index) {
-        long position = moves.getPosition(index);
-        return getSlice(position).findEntryByLocation(position, moves.getOldLocation(index));
+    private boolean tryReadMovedEntry(RecordMoves moves, int index) {
+        return tryReadEntryOfRecord(moves.getPosition(index), moves.getOldLocation(index));
+    }
+
+    /** Copies the entry that refers to {@code location} to {@link #current}, or returns false if there is none. */
+    private boolean tryReadEntryOfRecord(long position, long location) {
+        IndexSlice slice = getSlice(position);
+        return slice.tryReadSlot(slice.findSlotByLocation(position, location), position, current);
     }
 
     // No branch depends on these loads, so the processor overlaps their cache misses.

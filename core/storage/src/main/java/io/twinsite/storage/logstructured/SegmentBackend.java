@@ -1,7 +1,6 @@
 package io.twinsite.storage.logstructured;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -21,7 +20,6 @@ import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.SegmentAppender;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -132,8 +130,8 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public void putEncoded(EncodedDocument document) {
-            MemorySegment head = codec.encodeHead(partition, document);
-            unflushedBytes.addBytes(head.byteSize() + document.getBodyBytes());
+            ByteWriter head = codec.encodeHead(partition, document);
+            unflushedBytes.addBytes((long) head.getSize() + document.getBodyBytes());
             long location = appender.appendRecord(
                     head, document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
             setLocations(document.getKey(), location, document.hasContent() ? location : Location.NONE);
@@ -194,10 +192,10 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public void putDamagedRecord(Key key) {
-            MemorySegment head = codec.encodeHead(partition, key, DocumentMetadata.ABSENT, Content.EMPTY);
+            ByteWriter head = codec.encodeHead(partition, key, DocumentMetadata.ABSENT, Content.EMPTY);
             // The record starts with its checksum.
-            head.set(JAVA_BYTE, 0, (byte) ~head.get(JAVA_BYTE, 0));
-            unflushedBytes.addBytes(head.byteSize());
+            head.getBuffer()[0] = (byte) ~head.getBuffer()[0];
+            unflushedBytes.addBytes(head.getSize());
             long location = appender.appendRecord(head, Content.EMPTY.body());
             setLocations(key, location, location);
             shared.indexes().get(partition).getDamagedPositions().addPosition(ScanOrder.getPosition(key));
@@ -219,9 +217,9 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         private long appendRecord(Key key, DocumentMetadata metadata, @Nullable Content content) {
-            MemorySegment head = codec.encodeHead(partition, key, metadata, content);
+            ByteWriter head = codec.encodeHead(partition, key, metadata, content);
             byte[] body = (content == null ? Content.EMPTY : content).body();
-            unflushedBytes.addBytes(head.byteSize() + body.length);
+            unflushedBytes.addBytes((long) head.getSize() + body.length);
             return appender.appendRecord(head, body);
         }
 
@@ -239,9 +237,7 @@ final class SegmentBackend implements DocumentBackend {
 
         private void setLocations(Key key, long metadataLocation, long contentLocation) {
             updateQueue.enqueueEntry(
-                    partition,
-                    new IndexEntry(
-                            ScanOrder.getPosition(key), computeFingerprint(key), metadataLocation, contentLocation));
+                    partition, ScanOrder.getPosition(key), computeFingerprint(key), metadataLocation, contentLocation);
         }
 
         private PartitionIndex getIndex() {

@@ -37,8 +37,6 @@ public final class RecordCodec {
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     private final ByteWriter writer = new ByteWriter();
-    // The writer's buffer, which is only ever replaced by a longer one.
-    private MemorySegment writerView = MemorySegment.NULL;
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
     private final CRC32C crc = new CRC32C();
@@ -53,7 +51,7 @@ public final class RecordCodec {
     public record RawRecord(int partition, Key key, int sizeBytes) {}
 
     /** Returns a record's head, which is valid until the next call. The body of {@code content} must follow it. */
-    public MemorySegment encodeHead(int partition, Key key, DocumentMetadata metadata, @Nullable Content content) {
+    public ByteWriter encodeHead(int partition, Key key, DocumentMetadata metadata, @Nullable Content content) {
         startHead(partition);
         key.writeTo(writer);
         metadata.writeTo(writer);
@@ -65,7 +63,7 @@ public final class RecordCodec {
     }
 
     /** Returns the same head for a document that is already encoded. */
-    public MemorySegment encodeHead(int partition, EncodedDocument document) {
+    public ByteWriter encodeHead(int partition, EncodedDocument document) {
         startHead(partition);
         document.writeWithoutBody(writer);
         return finishHead(document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
@@ -77,16 +75,13 @@ public final class RecordCodec {
         writer.writeVarLong(partition);
     }
 
-    private MemorySegment finishHead(byte[] bodyBuffer, int bodyOffset, int bodyLength) {
+    private ByteWriter finishHead(byte[] bodyBuffer, int bodyOffset, int bodyLength) {
         int encodedBytes = writer.getSize();
         writer.setInt(HEAD_BYTES_OFFSET, encodedBytes);
         writer.setInt(BODY_BYTES_OFFSET, bodyLength);
         writer.setInt(BODY_CHECKSUM_OFFSET, computeChecksum(bodyBuffer, bodyOffset, bodyLength));
         writer.setInt(0, computeChecksum(writer.getBuffer(), Integer.BYTES, encodedBytes - Integer.BYTES));
-        if (writerView.byteSize() != writer.getBuffer().length) {
-            writerView = MemorySegment.ofArray(writer.getBuffer());
-        }
-        return writerView.asSlice(0, encodedBytes);
+        return writer;
     }
 
     /** Reads the metadata at {@code location}, and verifies that the record belongs to {@code key}. */

@@ -1,5 +1,6 @@
 package io.twinsite.storage.segment;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.storage.engine.FrozenChanges;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -32,14 +33,14 @@ public final class SegmentAppender implements AutoCloseable {
     }
 
     /** Returns the record's location. Performs no I/O. */
-    public long appendRecord(MemorySegment head, byte[] body) {
+    public long appendRecord(ByteWriter head, byte[] body) {
         return appendRecord(head, body, 0, body.length);
     }
 
     /** Appends a record whose body is a range of {@code bodyBuffer}. */
-    public long appendRecord(MemorySegment head, byte[] bodyBuffer, int bodyOffset, int bodyBytes) {
+    public long appendRecord(ByteWriter head, byte[] bodyBuffer, int bodyOffset, int bodyBytes) {
         Segment segment = openSegment;
-        if (segment == null || segment.getAppendOffset() + head.byteSize() + bodyBytes > segmentBytes) {
+        if (segment == null || segment.getAppendOffset() + head.getSize() + bodyBytes > segmentBytes) {
             MemorySegment buffer = spareBuffers.isEmpty()
                     ? NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES)
                     : spareBuffers.pop();
@@ -49,9 +50,10 @@ public final class SegmentAppender implements AutoCloseable {
         }
         MemorySegment data = segment.getData();
         int offset = segment.getAppendOffset();
-        MemorySegment.copy(head, 0, data, offset, head.byteSize());
-        MemorySegment.copy(bodyBuffer, bodyOffset, data, ValueLayout.JAVA_BYTE, offset + head.byteSize(), bodyBytes);
-        return RecordCodec.bindRecord(segment, segment.commitRecord((int) head.byteSize() + bodyBytes));
+        MemorySegment.copy(head.getBuffer(), 0, data, ValueLayout.JAVA_BYTE, offset, head.getSize());
+        MemorySegment.copy(
+                bodyBuffer, bodyOffset, data, ValueLayout.JAVA_BYTE, (long) offset + head.getSize(), bodyBytes);
+        return RecordCodec.bindRecord(segment, segment.commitRecord(head.getSize() + bodyBytes));
     }
 
     /** Adds the file writes to {@code flush}. They are synced before the index entries that refer to them commit. */

@@ -46,9 +46,9 @@ class IndexJournalTest {
     private void flushChanges(int changeCount) {
         random.ints(changeCount, 0, KEY_COUNT).forEach(keyIndex -> {
             long location = random.nextInt(5);
-            var entry = new IndexEntry(ScanOrder.END / KEY_COUNT * keyIndex, keyIndex, location, location);
-            slices[IndexSlice.getSliceIndex(entry.position())].applyEntry(entry);
-            journal.appendEntry(entry, slices);
+            var change = new IndexChange().setEntry(ScanOrder.END / KEY_COUNT * keyIndex, keyIndex, location, location);
+            slices[IndexSlice.getSliceIndex(change.position)].applyChange(change);
+            journal.appendChange(change, slices);
         });
         var flush = new ArrayList<FrozenChanges>();
         journal.freezeChanges(flush);

@@ -31,12 +31,12 @@ class IndexSliceTest {
                 var key = List.of(position, entry.fingerprint());
                 assertThat(slice.findEntry(position, entry.fingerprint())).isEqualTo(expected.get(key));
                 int slot = slice.findSlot(position, entry.fingerprint());
-                IndexEntry previous = entry.isRemoval() ? expected.remove(key) : expected.put(key, entry);
+                IndexEntry previous = location == Location.NONE ? expected.remove(key) : expected.put(key, entry);
                 assertThat(slice.getMetadataLocation(slot, position))
                         .isEqualTo(previous == null ? Location.NONE : previous.metadataLocation());
                 assertThat(slice.getContentLocation(slot, position))
                         .isEqualTo(previous == null ? Location.NONE : previous.contentLocation());
-                slice.applyEntry(slot, entry);
+                slice.applyChange(slot, new IndexChange().setEntry(position, entry.fingerprint(), location, location));
             }
 
             var entries = new ArrayList<IndexEntry>();

@@ -7,7 +7,6 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.FrozenChanges;
-import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexUpdateQueue;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
@@ -128,10 +127,9 @@ class SegmentCompactorTest {
                 appender.appendRecord(head, hasContent ? document.content().body() : new byte[0]);
         queue.enqueueEntry(
                 partition,
-                new IndexEntry(
-                        ScanOrder.getPosition(document.key()),
-                        document.key().hashCode(),
-                        location,
-                        hasContent ? location : Location.NONE));
+                ScanOrder.getPosition(document.key()),
+                document.key().hashCode(),
+                location,
+                hasContent ? location : Location.NONE);
     }
 }

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
@@ -19,7 +20,6 @@ import io.twinsite.storage.memory.EngineDisks;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.segment.RecordCodec;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -194,8 +194,8 @@ class SegmentDamageTest {
         engine.close();
         Document other = createDocument(Key.of("pallet-2"), 1, BODY_BYTES);
         int partition = document.key().getPartition(OPTIONS.partitionCount());
-        MemorySegment head = new RecordCodec().encodeHead(partition, other.key(), other.metadata(), other.content());
-        newDisks.segmentDisk().openSegmentFile(FILE_NAME).writeBytes(0, head.asByteBuffer());
+        ByteWriter head = new RecordCodec().encodeHead(partition, other.key(), other.metadata(), other.content());
+        newDisks.segmentDisk().openSegmentFile(FILE_NAME).writeBytes(0, ByteBuffer.wrap(head.toByteArray()));
 
         engine = new SimulatedEngine(newDisks);
         engine.runFor(Duration.ofSeconds(30));
