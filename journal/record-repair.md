@@ -35,6 +35,17 @@ The replicator needed nothing new: a damaged document answers its metadata read 
 A near miss: retrying a query in `LocalReplicas` would have skipped a partition silently, because the task had already
 advanced its iterator. A partition now leaves the queue only with its result.
 
+## Scans over a lost document
+
+`verify`, a feed scan and a merge waited for a repair that could not come. They now pass a lost document.
+
+- Skipping a lost body in a merge would leave a restored site serving an older version. The version crosses without its
+  content, and the receiver stores it as lost.
+- Replaced metadata lacks the other site's vector entry. Clearing that entry at the other site would race with its
+  writes in flight, so the other site sends it through its own stream.
+- With the survivor's segments damaged just before every forced recovery, 4 of 400 seeds hung on a document whose key
+  nobody knew, and which no snapshot could therefore carry. The backlog and the queues now name such keys.
+
 ## Evidence
 
 The simulator's `segment_bit_flips` and `segment_read_errors` faults caused 553 repairs in seeds 0-199, with no violation.

@@ -30,7 +30,8 @@ class ReplicaReplacementTest {
 
     @Test
     void keepsOldStateIfSenderDiesDuringSnapshot() {
-        putDocuments(5, true);
+        // A log that still began at its first entry would restore the state by itself.
+        putDocuments(200, true);
         scenario.waitUntilQuiescent();
         List<Document> expectedDocuments = getReplica(staleNode).listDocuments();
         startSnapshot();
