@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -43,7 +44,12 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     }
 
     /** Makes the reads of one random value of {@code partition} fail until it is replaced or deleted, if it has any. */
-    public synchronized void damageRandomValue(int partition, RandomGenerator random) {
+    public void damageRandomValue(int partition, RandomGenerator random) {
+        damageRandomValue(partition, _ -> true, random);
+    }
+
+    /** Damages only a key space whose ID passes {@code isSpaceSelected}. */
+    public synchronized void damageRandomValue(int partition, IntPredicate isSpaceSelected, RandomGenerator random) {
         // Drawing the key space first reaches the small ones as often as the large. The seed has a copy outside
         // RocksDB.
         var keysBySpace = values
@@ -52,6 +58,7 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
                         new KeySpace(partition, KeySpace.PARTITION_SPACE_COUNT).getStartKey())
                 .keySet()
                 .stream()
+                .filter(key -> isSpaceSelected.test(KeySpace.getSpaceId(key)))
                 .collect(Collectors.groupingBy(KeySpace::getSpaceId, TreeMap::new, Collectors.toList()));
         if (!keysBySpace.isEmpty()) {
             List<byte[]> keys = List.copyOf(keysBySpace.values()).get(random.nextInt(keysBySpace.size()));

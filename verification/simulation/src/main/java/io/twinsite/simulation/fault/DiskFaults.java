@@ -7,6 +7,8 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import java.time.Duration;
@@ -48,6 +50,9 @@ final class DiskFaults {
                 new Fault(
                         "rocksdb_damage_on_all_nodes",
                         node -> damageAllStores(node.getId().site())),
+                new Fault(
+                        "rocksdb_damage_on_all_replicas",
+                        node -> damageAllReplicas(node.getId().site())),
                 new Fault("log_read_error", node -> loseData(List.of(node), SimulatedNode::failLogSector)),
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
@@ -123,6 +128,27 @@ final class DiskFaults {
                     .engine()
                     .store()
                     .damageRandomValue(partition, cluster.getScheduler().getRandom());
+        }
+        return Fault.NO_UNDO;
+    }
+
+    // Each node loses records of other tables, and counts as damaged even if it has none, so no snapshot can repair it.
+    private Runnable damageAllReplicas(Site site) {
+        List<SimulatedNode> nodes = cluster.getNodes(site);
+        if (!nodes.stream().allMatch(this::isRecovered) || !tryRecordDamage(nodes)) {
+            return Fault.SKIPPED;
+        }
+        for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
+            for (int index = 0; index < nodes.size(); index++) {
+                var store = nodes.get(index).getDisks().engine().store();
+                int residue = (index + partition) % nodes.size();
+                store.damageRandomValue(
+                        partition,
+                        spaceId -> spaceId % nodes.size() == residue
+                                && (spaceId < PartitionStorage.TABLE_COUNT || spaceId == KeySpace.MUTATIONS),
+                        cluster.getScheduler().getRandom());
+                store.getDamage().recordDamage(partition, "injected");
+            }
         }
         return Fault.NO_UNDO;
     }
