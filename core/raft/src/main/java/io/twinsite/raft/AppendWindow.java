@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ final class AppendWindow {
         var entries = new ArrayList<LogEntry>(1);
         int byteCount = 0;
         for (long index = firstIndex; index <= log.getLastIndex() && byteCount < limitBytes; index++) {
-            LogEntry entry = followsSweep && isAheadOfSweep(index) ? null : log.tryReadEntry(index);
+            LogEntry entry = followsSweep && isAheadOfSweep(index) ? null : log.tryReadEntry(index, WorkClass.CATCH_UP);
             if (entry == null || (isBypass && GroupLog.getChargedBytes(entry) > limitBytes - byteCount)) {
                 break;
             }

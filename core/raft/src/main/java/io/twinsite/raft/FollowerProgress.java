@@ -215,7 +215,10 @@ final class FollowerProgress {
         return isAwaitingReply || isCommitUnsent || matchIndex < log.getLastIndex() || isRepairRequested();
     }
 
-    void sendPending() {
+    /** Continues the reads that waited for a time slice. */
+void resumeReading() { if (peer.isReachable()) { continueVerification(); sendPending(); } }
+
+void sendPending() {
         if (!peer.isReachable() || state == State.CLOSED) {
             return;
         }

@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkQueue;
+import io.twinsite.scheduler.WorkClass;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -7,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupLog {
     /** Charged per entry on top of its payload, so that byte budgets also bound the number of entries. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
-
-    /** The cost of one read call, expressed in bytes. */
-    private static final int READ_OVERHEAD_BYTES = 512;
 
     private static final int MIN_CACHE_CAPACITY = 8;
     private static final int MAX_IDLE_CACHE_CAPACITY = 256;
@@ -28,7 +27,7 @@ final class GroupLog {
     private long lostIndex;
     private long unreadableIndex;
     private long truncationCount;
-    private boolean hasUnwatchedEntries;
+    private boolean hasUnwatchedEntries; private boolean isWaitingForSlice;
 
     // Invariant: the entries in (evictedIndex, lastIndex] are cached, and evictedIndex <= durableIndex.
     private @Nullable LogEntry[] cache = new LogEntry[MIN_CACHE_CAPACITY];
@@ -52,10 +51,7 @@ final class GroupLog {
         return entry.payload().length + ENTRY_OVERHEAD_BYTES;
     }
 
-    /** Returns the charge for reading an entry with {@code payload} from the log store. */
-    static long getReadBackBytes(byte[] payload) {
-        return (long) payload.length + READ_OVERHEAD_BYTES;
-    }
+
 
     long getBaseIndex() {
         return baseIndex;
@@ -123,42 +119,55 @@ final class GroupLog {
         return index > evictedIndex;
     }
 
+    /** Returns null if the entry is not cached, and is damaged, is still loading or must wait for a time slice. */
     @Nullable
-    LogEntry tryReadEntry(long index) {
-        return tryReadEntry(index, shard.readBackBytes);
+    LogEntry tryReadEntry(long index, WorkClass workClass) {
+        return canReadEntry(index, workClass) ? readEntry(index, workClass) : null;
     }
 
-    /** Returns null if the entry is not cached, and is damaged, is still loading or {@code readBackBytes} is spent. */
+    boolean canReadEntry(long index, WorkClass workClass) {
+        return isCached(index) || (requestSlice(workClass) && isLoaded(index));
+    }
+
+    /** Returns whether the entry is in memory, and starts loading it if not. */
+    boolean isLoaded(long index) {
+        return isCached(index) || !store.prefetchEntry(groupId, index);
+    }
+
+    /** Returns null if the entry is damaged. Requires {@link #isLoaded}. */
     @Nullable
-    LogEntry tryReadEntry(long index, Budget readBackBytes) {
-        return canReadEntry(index, readBackBytes) ? readEntry(index, readBackBytes) : null;
-    }
-
-    boolean canReadEntry(long index) {
-        return canReadEntry(index, shard.readBackBytes);
-    }
-
-    /** Returns null if the entry is damaged. Requires {@link #canReadEntry}. */
-    @Nullable
-    LogEntry readEntry(long index) {
-        return readEntry(index, shard.readBackBytes);
-    }
-
-    private boolean canReadEntry(long index, Budget readBackBytes) {
-        return isCached(index) || (readBackBytes.isAvailable() && !store.prefetchEntry(groupId, index));
-    }
-
-    private @Nullable LogEntry readEntry(long index, Budget readBackBytes) {
+    LogEntry readEntry(long index, WorkClass workClass) {
         if (isCached(index)) {
             return getCachedEntry(index);
         }
-        LogEntry entry = store.readEntry(groupId, index);
-        if (entry == null) {
-            unreadableIndex = Math.max(unreadableIndex, index);
-            return null;
+        WorkQueue queue = shard.scheduler.getQueue(workClass);
+        queue.beginWork();
+        try {
+            LogEntry entry = store.readEntry(groupId, index);
+            if (entry == null) {
+                unreadableIndex = Math.max(unreadableIndex, index);
+            }
+            queue.consumeBudget(entry == null ? 0 : entry.payload().length);
+            return entry;
+        } finally {
+            queue.endWork();
         }
-        readBackBytes.acquire(getReadBackBytes(entry.payload()));
-        return entry;
+    }
+
+    /** Returns whether the group may read now. If not, it resumes its reads in a later time slice. */
+    boolean requestSlice(WorkClass workClass) {
+        WorkQueue queue = shard.scheduler.getQueue(workClass);
+        if (queue.canRunNow()) {
+            return true;
+        }
+        if (!isWaitingForSlice) {
+            isWaitingForSlice = true;
+            queue.addTask(() -> {
+                isWaitingForSlice = false;
+                shard.readResumer.accept(groupId);
+            });
+        }
+        return false;
     }
 
     /** Writes {@code entry} at {@code index} and discards every later entry. */
@@ -175,7 +184,6 @@ final class GroupLog {
         lastTerm = entry.term();
         hasUnwatchedEntries = true;
         store.appendEntry(groupId, index, entry);
-        shard.returnPacer.recordAppendedEntry();
         shard.durability.recordWrite();
         shard.dirtyGroups.add(groupId);
     }

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.NotLeader;
 import io.twinsite.raft.Message.ReadProbe;
 import java.util.ArrayList;
@@ -64,7 +65,6 @@ final class Leader {
     long appendEntry(int type, byte[] payload) {
         long index = log.getLastIndex() + 1;
         replica.appendEntry(index, new LogEntry(replica.getTerm(), type, payload));
-        shard.creditReadBack(GroupLog.getReadBackBytes(payload));
         return index;
     }
 
@@ -103,7 +103,7 @@ final class Leader {
         if (replica.getCommitIndex() < log.getLastIndex()) {
             commitByQuorum();
         }
-        replica.applyCommittedEntries(getMaxApplicableIndex(), shard.leaderReplayBytes);
+        replica.applyCommittedEntries(getMaxApplicableIndex(), WorkClass.CLIENT);
         if (!isAcquired && replica.getAppliedIndex() >= termStartIndex && !replica.isDamaged()) {
             acquireLeadership();
         }
@@ -149,10 +149,9 @@ final class Leader {
         if (reads.needsRound()) {
             startReadRound();
         }
-        for (FollowerProgress follower : followers.getAll()) {
-            follower.sendPending();
-        }
-    }
+        for (FollowerProgress follower : followers.getAll()) { follower.sendPending(); } }
+
+void resumeReading() { for (FollowerProgress follower : followers.getAll()) { follower.resumeReading(); } }
 
     void stepDown(int successorId) {
         for (FollowerProgress follower : followers.getAll()) {

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares a damaged replica for its forced recovery, with a {@link LossAcceptance} if its state allows one. */
@@ -53,7 +54,7 @@ final class LossAcceptanceRunner {
     }
 
     private void continueReconciliation(LossAcceptance current) {
-        replica.applyCommittedEntries(replica.log.getDurableIndex(), replica.shard.followerReplayBytes);
+        replica.applyCommittedEntries(replica.log.getDurableIndex(), WorkClass.CATCH_UP);
         if (replica.isDamaged()) {
             acceptance = null;
         } else if (replica.getAppliedIndex() >= replica.getCommitIndex() && current.tryReconcileState()) {

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * All Raft groups of one shard. Not thread-safe.
  *
  * <p>The owner delivers inputs ({@link #receive}, {@link #onBatchDurable}, {@link #tick}), lets its state machines
- * propose, and ends each turn with {@link #flush}. A leader applies entries as soon as an input commits them, and a
+ * propose, and ends each turn with the scheduler's tasks and {@link #flush}.
+ * A leader applies entries as soon as an input commits them, and a
  * follower in batches ({@link ApplyQueue}). A turn costs time only for the peers and for the groups that have work.
  */
 public final class MultiRaft {
@@ -38,7 +40,7 @@ public final class MultiRaft {
             int nodeId,
             ShardId shardId,
             RaftSettings settings,
-            NodeClock clock,
+            NodeClock clock, ShardScheduler scheduler,
             RandomGenerator random,
             RaftLogStore logStore,
             RaftTransport transport,
@@ -46,7 +48,7 @@ public final class MultiRaft {
         validateNodeId(nodeId);
         groupsById = new RaftGroup[settings.groupIdLimit()];
         activeGroups = new GroupQueue(settings.groupIdLimit());
-        shard = new RaftContext(nodeId, shardId, settings, clock, random, logStore, transport, host, this::onPeerEvent);
+        shard = new RaftContext(nodeId, shardId, settings, clock, scheduler, random, logStore, transport, host, this::onPeerEvent, groupId -> openGroup(groupId).resumeReading());
     }
 
     /** Opens every group in the log store, whose contents must be durable. Call once, before any other method. */

@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import java.util.function.IntConsumer;
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
@@ -10,12 +12,6 @@ final class RaftContext {
 
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1_000;
-
-    /** Unlike {@link ReadBackRate}, this does not fall under load: a replay would never overtake the new entries. */
-    private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
-
-    /** Smaller credits would be spent on appends of one entry each. */
-    private static final int MIN_READ_BACK_CREDIT_BYTES = 64 << 10;
 
     final int nodeId;
     final ShardId shardId;
@@ -37,45 +33,43 @@ final class RaftContext {
     final ByteWriter frameWriter = new ByteWriter();
 
     final Budget cacheBytes;
-    final Budget readBackBytes = new Budget(ReadBackRate.MAX_BYTES_PER_TICK);
-    final Budget followerReplayBytes = new Budget(REPLAY_BYTES_PER_TICK);
-
-    /** Separate from the followers' budget, because a leader serves nothing until its replay ends. */
-    final Budget leaderReplayBytes = new Budget(REPLAY_BYTES_PER_TICK);
-
     final Budget snapshotBytes;
     final Budget snapshotExports;
     final Budget snapshotImports;
     final Budget automaticTransfers = new Budget(LeadershipTransfer.MAX_STARTS_PER_TICK);
 
-    final ReturnPacer returnPacer = new ReturnPacer();
+    final ReturnPacer returnPacer;
+    final ShardScheduler scheduler;
+
+    /** Continues a group whose read had to wait for a time slice. */
+    final IntConsumer readResumer;
+
 
     long repairCount;
 
-    private final ReadBackRate readBackRate = new ReadBackRate();
+    
     private final NodeClock clock;
     private long lastTickMillis;
     private long nowMillis;
     private long replayEndMillis;
     private long lastSnapshotId;
-    private long readBackCreditBytes;
+    
     private boolean isEligibleByHost = true;
 
     RaftContext(
             int nodeId,
             ShardId shardId,
             RaftSettings settings,
-            NodeClock clock,
-            RandomGenerator random,
+            NodeClock clock, ShardScheduler scheduler, RandomGenerator random,
             RaftLogStore logStore,
             RaftTransport transport,
             RaftHost host,
-            Peer.Listener peerListener) {
+            Peer.Listener peerListener, IntConsumer readResumer) {
         this.nodeId = nodeId;
         this.shardId = shardId;
         this.bootNonce = random.nextLong(1, Long.MAX_VALUE);
         this.settings = settings;
-        this.clock = clock;
+        this.clock = clock; this.scheduler = scheduler; this.readResumer = readResumer; this.returnPacer = new ReturnPacer(scheduler);
         this.random = random;
         this.logStore = logStore;
         this.transport = transport;
@@ -106,22 +100,11 @@ final class RaftContext {
         long elapsedMillis = Math.min(tickMillis - lastTickMillis, settings.getHeartbeatIntervalMillis());
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
-        returnPacer.startTick(nowMillis);
-        readBackBytes.release(readBackRate.adjustBytesPerTick(elapsedMillis));
-        followerReplayBytes.release(REPLAY_BYTES_PER_TICK);
-        leaderReplayBytes.release(REPLAY_BYTES_PER_TICK);
         snapshotBytes.release(getSnapshotBytes(elapsedMillis));
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
 
-    /** Adds a new entry's cost to the read-back budget, so that a catch-up gains on the log at any write rate. */
-    void creditReadBack(long byteCount) {
-        readBackCreditBytes += byteCount;
-        if (readBackCreditBytes >= MIN_READ_BACK_CREDIT_BYTES) {
-            readBackBytes.release(readBackCreditBytes);
-            readBackCreditBytes = 0;
-        }
-    }
+
 
     long createSnapshotId() {
         return ++lastSnapshotId;

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.LeaderQuery;
 import io.twinsite.raft.Message.NotLeader;
 import io.twinsite.raft.Message.Report;
@@ -503,8 +504,21 @@ final class RaftGroup implements ReplicatedLog {
         }
     }
 
+    /** Continues a replay, a salvage or a follower's catch-up that waited for a time slice. */
+    void resumeReading() {
+        salvage.tick();
+        if (isAwaitingSync || isSuspended()) {
+            return;
+        }
+        onLogProgress();
+        if (leader != null) {
+            leader.resumeReading();
+        }
+        markDirty();
+    }
+
     private void applyAsFollower() {
-        replica.applyCommittedEntries(replica.log.getDurableIndex(), shard.followerReplayBytes);
+        replica.applyCommittedEntries(replica.log.getDurableIndex(), WorkClass.CATCH_UP);
         boolean isReplayBehind = replica.hasApplicableEntries() && !shard.cacheBytes.isAvailable();
         replica.log.evictThrough(isReplayBehind ? replica.getCommitIndex() : replica.getAppliedIndex());
     }

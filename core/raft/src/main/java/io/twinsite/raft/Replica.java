@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkQueue;
+import io.twinsite.scheduler.WorkClass;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -167,12 +169,7 @@ final class Replica {
 
     /** Returns the next chunk of {@code export}, which is empty if the export met damage. */
     byte @Nullable [] readChunk(SnapshotExport export, int targetBytes) {
-        try {
-            return export.readChunk(targetBytes);
-        } catch (RuntimeException failure) {
-            confineFailure(failure);
-            return NO_PAYLOAD;
-        }
+        WorkQueue queue = shard.scheduler.getQueue(WorkClass.CATCH_UP); queue.beginWork(); try { byte[] chunk = export.readChunk(targetBytes); queue.consumeBudget(chunk == null ? 0 : chunk.length); return chunk; } catch (RuntimeException failure) { confineFailure(failure); return NO_PAYLOAD; } finally { queue.endWork(); }
     }
 
     /** Empties the state machine and applies the log again, if {@code isStillNeeded} once that intent is durable. */
@@ -347,20 +344,29 @@ final class Replica {
                 && shard.cacheBytes.isAvailable();
     }
 
-    void applyCommittedEntries(long maxIndex, Budget replayBytes) {
+    /** {@code replayClass} is charged for the entries that must be read back from the log store. */
+    void applyCommittedEntries(long maxIndex, WorkClass replayClass) {
         while (canApplyThrough(maxIndex)) {
-            LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayBytes);
+            LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayClass);
             if (entry == null) {
                 detectMissingEntries();
                 shard.recordReplay();
                 return;
             }
-            appliedIndex++;
-            try {
-                stateMachine.apply(appliedIndex, entry.type() == LogEntry.COMMAND ? entry.payload() : NO_PAYLOAD);
-            } catch (RuntimeException failure) {
-                confineFailure(failure);
+            if (log.isCached(appliedIndex + 1)) {
+                applyNextEntry(entry);
+            } else {
+                shard.scheduler.getQueue(replayClass).runWork(() -> applyNextEntry(entry));
             }
+        }
+    }
+
+    private void applyNextEntry(LogEntry entry) {
+        appliedIndex++;
+        try {
+            stateMachine.apply(appliedIndex, entry.type() == LogEntry.COMMAND ? entry.payload() : NO_PAYLOAD);
+        } catch (RuntimeException failure) {
+            confineFailure(failure);
         }
     }
 
@@ -408,7 +414,7 @@ final class Replica {
             resetLog(log.getPosition(lastIndex));
             return true;
         }
-        LogEntry lastEntry = log.tryReadEntry(lastIndex);
+        LogEntry lastEntry = log.isLoaded(lastIndex) ? log.readEntry(lastIndex, WorkClass.CATCH_UP) : null;
         if (lastEntry == null) {
             return false;
         }

@@ -1,38 +1,24 @@
 package io.twinsite.raft;
 
+import java.util.concurrent.TimeUnit;
+import io.twinsite.scheduler.ShardScheduler;
 /**
- * Paces the return of leaderships to their preferred leader while a shard is under load. A restarted node leads more
+ * Paces the return of leaderships to their preferred leader while a shard serves clients. A restarted node leads more
  * slowly until its code is compiled, and would stall its clients if it took its whole share at once
  * (journal/returning-node.md).
  */
 final class ReturnPacer {
-    /** A loaded shard starts one return per interval, and measures its load over the same time. */
-    static final int INTERVAL_MILLIS = 100;
+    static final int MAX_INTERVAL_MILLIS = 100;
+    static final int DECLINE_MILLIS = 250;
+    private static final int TURNS_PER_RETURN = 250;
+    private static final long SATURATED_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    static final int MIN_LOADED_ENTRIES_PER_INTERVAL = 200;
-    static final int DECLINE_MILLIS = 500;
-
-    private long intervalEndMillis;
-    private int entryCount;
-    private int tickCount;
-    private boolean isLoaded;
-    private boolean isSaturated;
+    private final ShardScheduler scheduler;
     private long nextStartMillis;
     private long declineEndMillis;
 
-    void startTick(long nowMillis) {
-        tickCount++;
-        if (nowMillis >= intervalEndMillis) {
-            intervalEndMillis = nowMillis + INTERVAL_MILLIS;
-            isLoaded = entryCount >= MIN_LOADED_ENTRIES_PER_INTERVAL;
-            isSaturated = isLoaded && tickCount <= INTERVAL_MILLIS / ReadBackRate.LATE_TICK_MILLIS;
-            entryCount = 0;
-            tickCount = 0;
-        }
-    }
-
-    void recordAppendedEntry() {
-        entryCount++;
+    ReturnPacer(ShardScheduler scheduler) {
+        this.scheduler = scheduler;
     }
 
     boolean canStartReturn(long nowMillis) {
@@ -40,13 +26,14 @@ final class ReturnPacer {
     }
 
     void recordStartedReturn(long nowMillis) {
-        if (isLoaded) {
-            nextStartMillis = nowMillis + INTERVAL_MILLIS;
+        if (scheduler.isServingClients()) {
+            long intervalMillis = TimeUnit.NANOSECONDS.toMillis(TURNS_PER_RETURN * scheduler.getAverageTurnNanos());
+            nextStartMillis = nowMillis + Math.min(intervalMillis, MAX_INTERVAL_MILLIS);
         }
     }
 
     void recordReceivedReturn(long nowMillis) {
-        if (isSaturated) {
+        if (scheduler.isServingClients() && scheduler.getAverageTurnNanos() >= SATURATED_TURN_NANOS) {
             declineEndMillis = nowMillis + DECLINE_MILLIS;
         }
     }

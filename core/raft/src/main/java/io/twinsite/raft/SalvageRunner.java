@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds a replica's log to a {@link Salvage}. The log must not change while that runs. */
@@ -42,10 +43,10 @@ final class SalvageRunner {
     /** Returns whether no entry remains. */
     private boolean previewEntries(Salvage target) {
         for (; nextPreviewIndex <= replica.log.getLastIndex(); nextPreviewIndex++) {
-            if (!replica.log.canReadEntry(nextPreviewIndex)) {
+            if (!replica.log.canReadEntry(nextPreviewIndex, WorkClass.CATCH_UP)) {
                 return false;
             }
-            LogEntry entry = replica.log.readEntry(nextPreviewIndex);
+            LogEntry entry = replica.log.readEntry(nextPreviewIndex, WorkClass.CATCH_UP);
             if (entry != null && entry.type() == LogEntry.COMMAND) {
                 target.previewEntry(entry.payload());
             }
@@ -59,10 +60,10 @@ final class SalvageRunner {
             if (nextIndex > replica.log.getLastIndex()) {
                 return true;
             }
-            if (!replica.log.canReadEntry(nextIndex)) {
+            if (!replica.log.canReadEntry(nextIndex, WorkClass.CATCH_UP)) {
                 return false;
             }
-            LogEntry entry = replica.log.readEntry(nextIndex);
+            LogEntry entry = replica.log.readEntry(nextIndex, WorkClass.CATCH_UP);
             if (entry == null || entry.type() == LogEntry.COMMAND) {
                 target.saveEntry(entry == null ? null : entry.payload());
             }

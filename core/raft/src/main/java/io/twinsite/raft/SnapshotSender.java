@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.SnapshotChunk;
 import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
@@ -61,7 +62,7 @@ final class SnapshotSender {
             if (shard.getNowMillis() >= retryMillis) {
                 transmitMessage(unacknowledgedMessage);
             }
-        } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable() && !isAwaitingLoad()) {
+        } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable() && replica.log.requestSlice(WorkClass.CATCH_UP) && !isAwaitingLoad()) {
             byte[] chunk = replica.readChunk(source, shard.settings.snapshotChunkBytes());
             if (chunk != null && chunk.length == 0) {
                 hasExportFailed = true;

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.WorkClass;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * discards the follower's state first, and that may hold the last intact copy of a record that is damaged on the leader.
  */
 final class StateVerification {
-    /** Lets a small state end in the tick in which it starts. */
-    private static final int CHUNKS_PER_TICK = 2;
-
     private static final int CHUNK_BYTES = 128 << 10;
 
     private final Replica replica;
@@ -33,7 +31,7 @@ final class StateVerification {
             export = current;
             shard.snapshotExports.acquire(1);
         }
-        for (int count = 0; count < CHUNKS_PER_TICK; count++) {
+        while (replica.log.requestSlice(WorkClass.CATCH_UP)) {
             byte[] chunk = replica.readChunk(current, CHUNK_BYTES);
             if (chunk == null || chunk.length == 0) {
                 retryMillis = chunk == null ? 0 : shard.getNowMillis() + shard.settings.getRetryIntervalMillis();

@@ -189,7 +189,6 @@ class LeadershipTest {
             replayCluster.loop.advanceTime(27);
         }
 
-        // The entries are charged about 120 MiB, which takes over 600 ticks at the minimum of ReadBackRate.
         assertThat(pauseCount).isLessThan(200);
     }
 

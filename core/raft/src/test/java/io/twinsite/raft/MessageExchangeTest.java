@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.scheduler.ShardScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteReader;
@@ -42,8 +43,7 @@ class MessageExchangeTest {
             1,
             ShardId.SINGLE,
             SETTINGS,
-            cluster.loop,
-            cluster.random,
+            cluster.loop, new ShardScheduler(cluster.loop::getMonotonicNanos), cluster.random,
             logStore,
             (nodeId, _, buffer, length) -> recordFrame(nodeId, buffer, length),
             new SimulatedNode(1, cluster));

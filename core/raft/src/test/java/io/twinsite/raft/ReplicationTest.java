@@ -79,7 +79,7 @@ class ReplicationTest {
     }
 
     @Test
-    void finishesCatchUpWhileSaturatedLeaderAppendsFasterThanMinimumReadBackRate() {
+    void finishesCatchUpWhileSaturatedLeaderKeepsAppending() {
         var loadedCluster = SimulatedCluster.startConverged(3, RaftSettings.createDefault(1));
         int outageTickCount = 40;
         loadedCluster.getNode(3).killProcess();
@@ -251,7 +251,7 @@ class ReplicationTest {
         SimulatedNode node = loadedCluster.getNode(1);
         int entryCount = 100;
         for (int index = 0; index < entryCount; index++) {
-            node.stateMachines.get(0).proposeValue(2 * ReadBackRate.MIN_BYTES_PER_TICK / entryCount);
+            node.stateMachines.get(0).proposeValue((384 << 10) / entryCount);
         }
         node.pauseProcess(45);
         loadedCluster.loop.advanceTime(50);

@@ -10,7 +10,7 @@ class ReturnPacerTest {
     private static final int RETURNING_NODE_ID = 3;
     private static final int RETURNING_GROUP_COUNT = GROUP_COUNT / 3;
     private static final int STEP_MILLIS = 50;
-    private static final int LOADED_ENTRIES_PER_STEP = ReturnPacer.MIN_LOADED_ENTRIES_PER_INTERVAL;
+    private static final int LOADED_ENTRIES_PER_STEP = 200;
 
     private final SimulatedCluster cluster =
             SimulatedCluster.startConverged(3, RaftSettings.createDefault(GROUP_COUNT));
@@ -22,7 +22,7 @@ class ReturnPacerTest {
 
     @Test
     void returnsOneLeadershipPerIntervalAndLeaderUnderLoad() {
-        int expectedMillis = RETURNING_GROUP_COUNT / 2 * ReturnPacer.INTERVAL_MILLIS;
+        int expectedMillis = RETURNING_GROUP_COUNT / 2 * ReturnPacer.MAX_INTERVAL_MILLIS;
 
         assertThat(measureReturnMillis(LOADED_ENTRIES_PER_STEP, 0))
                 .isBetween(expectedMillis * 3L / 4, expectedMillis * 3L / 2);
@@ -43,7 +43,7 @@ class ReturnPacerTest {
         for (int step = 0; step < 1_000 && countLedGroups() < RETURNING_GROUP_COUNT; step++) {
             // Node 1 leads group 0, and node 2 follows it.
             IntStream.range(0, entriesPerStep).forEach(_ -> cluster.tryProposeValue(0));
-            if (pauseMillisPerStep > 0) {
+            if (entriesPerStep > 0) { cluster.nodes.forEach(node -> node.serveClients(node.nodeId == RETURNING_NODE_ID ? pauseMillisPerStep : 1)); } if (pauseMillisPerStep > 0) {
                 cluster.getNode(RETURNING_NODE_ID).pauseProcess(pauseMillisPerStep);
             }
             cluster.loop.advanceTime(STEP_MILLIS);

@@ -1,5 +1,8 @@
 package io.twinsite.raft;
 
+import java.util.concurrent.TimeUnit;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ShardId;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +32,7 @@ final class SimulatedNode implements RaftHost {
     private int crashCount;
     private long resumeMillis;
     private boolean isSyncing;
-    private boolean isFlushScheduled;
+    private boolean isFlushScheduled; private ShardScheduler scheduler; private long turnMillis; private long minTurnMillis;
 
     SimulatedNode(int nodeId, SimulatedCluster cluster) {
         this.nodeId = nodeId;
@@ -41,12 +44,11 @@ final class SimulatedNode implements RaftHost {
     }
 
     void startProcess() {
-        raft = new MultiRaft(
+        scheduler = new ShardScheduler(cluster.loop::getMonotonicNanos); raft = new MultiRaft(
                 nodeId,
                 ShardId.SINGLE,
                 cluster.settings,
-                cluster.loop,
-                cluster.random,
+                cluster.loop, scheduler, cluster.random,
                 disk.logStore(),
                 (receiverId, _, buffer, length) ->
                         cluster.network.sendFrame(nodeId, receiverId, Arrays.copyOf(buffer, length)),
@@ -78,7 +80,10 @@ final class SimulatedNode implements RaftHost {
         }
     }
 
-    void pauseProcess(long durationMillis) {
+    void serveClients(long newMinTurnMillis) { minTurnMillis = newMinTurnMillis; scheduler.getQueue(WorkClass.CLIENT).runWork(() -> {}); }
+
+/** The scheduler sees the pause as one long turn. */
+void pauseProcess(long durationMillis) { turnMillis = durationMillis;
         resumeMillis = cluster.loop.getNowMillis() + durationMillis;
     }
 
@@ -210,7 +215,7 @@ final class SimulatedNode implements RaftHost {
 
     private void endTurn() {
         isFlushScheduled = false;
-        raft.flush();
+        scheduler.runTasks(); raft.flush(); scheduler.recordTurn(TimeUnit.MILLISECONDS.toNanos(turnMillis)); turnMillis = minTurnMillis; if (scheduler.hasPendingWork()) { scheduleTurn(1, () -> {}); }
         if (!isSyncing && disk.logStore().needsSync()) {
             isSyncing = true;
             long batchNumber = disk.logStore().getSubmittedBatch();

@@ -1,5 +1,8 @@
 package io.twinsite.replicator;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
@@ -15,39 +18,54 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Decodes arriving frames, and delivers their messages in order as the receiver admits them. A queued frame is not yet
- * confirmed, so the senders' flow control bounds the queue.
+ * Decodes arriving frames, and delivers each link's messages in order as the receiver admits them. The links take
+ * turns, so one that must wait delays no other. A queued frame is not yet confirmed, so the senders' flow control bounds
+ * the queues.
  *
  * <p>A frame waits until its documents are in memory, so that the shard does not wait for the disk. The next turn or tick
  * finds it ready.
  */
 final class FrameDispatcher {
-    /** No further frame starts its loads beyond this many, because a backlog's reads would delay those of clients. */
+    /** Beyond this many, only a link's first frame starts loads: a backlog's reads would delay those of clients. */
     private static final int MAX_PENDING_LOADS = 128;
 
     private record Frame(
             Link link, FrameHeader header, List<Message> messages, int sizeBytes, AtomicInteger loadCount) {}
+
+    /** The frames of one link that are not completely delivered. */
+    private static final class LinkQueue {
+        final ArrayDeque<Frame> frames = new ArrayDeque<>();
+
+        /** The frames whose loads have not started. They follow {@link #frames}. */
+        final ArrayDeque<Frame> unloadedFrames = new ArrayDeque<>();
+
+        /** The number of the first frame's messages that have been delivered. */
+        int deliveredCount;
+
+        boolean isEmpty() {
+            return frames.isEmpty() && unloadedFrames.isEmpty();
+        }
+    }
 
     private final Site remoteSite;
     private final int partitionCount;
     private final SectionCompressor compressor;
     private final Sender sender;
     private final Receiver receiver;
-    /** The frames whose loads have not started. They follow {@link #queuedFrames}. */
-    private final ArrayDeque<Frame> unloadedFrames = new ArrayDeque<>();
-
+    private final WorkQueue workQueue;
     private final AtomicInteger pendingLoadCount = new AtomicInteger();
-    private final ArrayDeque<Frame> queuedFrames = new ArrayDeque<>();
-    /** The number of the first queued frame's messages that have been delivered. */
-    private int deliveredCount;
+    private final Map<Link, LinkQueue> queuesByLink = new HashMap<>();
+
+    /** The queues that are not empty, in the order of their next turns. */
+    private final ArrayDeque<LinkQueue> activeQueues = new ArrayDeque<>();
 
     FrameDispatcher(
-            Site remoteSite, int partitionCount, SectionCompressor compressor, Sender sender, Receiver receiver) {
+            Site remoteSite, int partitionCount, SectionCompressor compressor, Sender sender, Receiver receiver, WorkQueue workQueue) {
         this.remoteSite = remoteSite;
         this.partitionCount = partitionCount;
         this.compressor = compressor;
         this.sender = sender;
-        this.receiver = receiver;
+        this.receiver = receiver; this.workQueue = workQueue;
     }
 
     void enqueueFrame(Link link, byte[] buffer, int offset, int length) {
@@ -67,37 +85,64 @@ final class FrameDispatcher {
         }
         // A queue in this direction must not close the window of the other.
         link.recordConfirmation(header.confirmedFrameNumber());
-        unloadedFrames.add(new Frame(link, header, messages, length, new AtomicInteger()));
-        startLoads();
+        LinkQueue queue = queuesByLink.computeIfAbsent(link, _ -> new LinkQueue());
+        if (queue.isEmpty()) {
+            activeQueues.add(queue);
+        }
+        queue.unloadedFrames.add(new Frame(link, header, messages, length, new AtomicInteger()));
+        startLoads(queue);
     }
 
     void dispatchMessages(long nowNanos) {
-        startLoads();
-        while (hasDeliverableMessage()) {
-            if (dispatchNextMessage(queuedFrames.getFirst(), nowNanos)) {
-                queuedFrames.removeFirst();
-                deliveredCount = 0;
+        int waitingCount = 0;
+        while (waitingCount < activeQueues.size()) {
+            LinkQueue queue = activeQueues.removeFirst();
+            workQueue.beginWork();
+            try {
+                waitingCount = dispatchFirstFrame(queue, nowNanos) ? 0 : waitingCount + 1;
+            } finally {
+                workQueue.endWork();
+                if (!queue.isEmpty()) {
+                    activeQueues.add(queue);
+                }
             }
         }
     }
 
     boolean hasDeliverableMessage() {
-        Frame frame = queuedFrames.peekFirst();
+        return !activeQueues.isEmpty() && activeQueues.stream().anyMatch(this::canDeliverNextMessage);
+    }
+
+    /** Returns whether the frame is finished. */
+    private boolean dispatchFirstFrame(LinkQueue queue, long nowNanos) {
+        startLoads(queue);
+        while (canDeliverNextMessage(queue)) {
+            if (dispatchNextMessage(queue, nowNanos)) {
+                queue.frames.removeFirst();
+                queue.deliveredCount = 0;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean canDeliverNextMessage(LinkQueue queue) {
+        Frame frame = queue.frames.peekFirst();
         if (frame != null && frame.loadCount().get() > 0) {
             return false;
         }
         // A store that throws during the last message leaves its frame in the queue.
-        if (frame == null || deliveredCount == frame.messages().size()) {
+        if (frame == null || queue.deliveredCount == frame.messages().size()) {
             return frame != null;
         }
-        return !(frame.messages().get(deliveredCount) instanceof Message.ToTarget message)
+        return !(frame.messages().get(queue.deliveredCount) instanceof Message.ToTarget message)
                 || receiver.canHandleMessage(message);
     }
 
-    private void startLoads() {
-        while (!unloadedFrames.isEmpty() && pendingLoadCount.get() < MAX_PENDING_LOADS) {
-            Frame frame = unloadedFrames.removeFirst();
-            queuedFrames.add(frame);
+    private void startLoads(LinkQueue queue) {
+        while (!queue.unloadedFrames.isEmpty() && (queue.frames.isEmpty() || pendingLoadCount.get() < MAX_PENDING_LOADS)) {
+            Frame frame = queue.unloadedFrames.removeFirst();
+            queue.frames.add(frame);
             int loadCount = receiver.prefetchMetadata(frame.messages(), () -> addLoads(frame, -1));
             addLoads(frame, loadCount);
         }
@@ -108,21 +153,21 @@ final class FrameDispatcher {
         pendingLoadCount.addAndGet(count);
     }
 
-    /** Delivers the next message of {@code frame}, and returns whether the frame is finished. */
-    private boolean dispatchNextMessage(Frame frame, long nowNanos) {
-        if ((deliveredCount == 0 && !tryAcceptFrame(frame))
-                || deliveredCount == frame.messages().size()) {
+    /** Delivers the next message of the first frame, and returns whether the frame is finished. */
+    private boolean dispatchNextMessage(LinkQueue queue, long nowNanos) { Frame frame = queue.frames.getFirst();
+        if ((queue.deliveredCount == 0 && !tryAcceptFrame(frame))
+                || queue.deliveredCount == frame.messages().size()) {
             return true;
         }
         try {
-            dispatchMessage(frame, frame.messages().get(deliveredCount++), nowNanos);
+            dispatchMessage(queue, frame.messages().get(queue.deliveredCount++), nowNanos);
         } catch (MalformedDataException violation) {
             // The rest of the frame is lost, so its streams resume from their checkpoints.
             frame.link().announceReset();
             closeSessions(frame.link());
             return true;
         }
-        return deliveredCount == frame.messages().size();
+        return queue.deliveredCount == frame.messages().size();
     }
 
     private boolean tryAcceptFrame(Frame frame) {
@@ -133,20 +178,20 @@ final class FrameDispatcher {
         return arrival != Link.Arrival.STALE;
     }
 
-    private void dispatchMessage(Frame frame, Message message, long nowNanos) {
-        Link link = frame.link();
+    private void dispatchMessage(LinkQueue queue, Message message, long nowNanos) {
+        Link link = queue.frames.getFirst().link();
         switch (message) {
-            case Message.ToTarget toTarget -> insertMessages(frame, receiver.handleMessage(link, toTarget, nowNanos));
+            case Message.ToTarget toTarget -> insertMessages(queue, receiver.handleMessage(link, toTarget, nowNanos));
             case Message.ToSource toSource -> sender.handleMessage(link, toSource, nowNanos);
             case Message.Ping ping -> link.handlePing(ping);
             case Message.Pong pong -> link.handlePong(pong);
         }
     }
 
-    /** Makes the messages of a reassembled payload the next ones of {@code frame}, which waits for their documents. */
-    private void insertMessages(Frame frame, List<Message> messages) {
-        if (!messages.isEmpty()) {
-            frame.messages().addAll(deliveredCount, messages);
+    /** Makes the messages of a reassembled payload the next ones of the first frame, which waits for their documents. */
+    private void insertMessages(LinkQueue queue, List<Message> messages) {
+        if (!messages.isEmpty()) { Frame frame = queue.frames.getFirst();
+            frame.messages().addAll(queue.deliveredCount, messages);
             addLoads(frame, receiver.prefetchMetadata(messages, () -> addLoads(frame, -1)));
         }
     }

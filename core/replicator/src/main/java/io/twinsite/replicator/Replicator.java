@@ -1,5 +1,7 @@
 package io.twinsite.replicator;
 
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -34,7 +36,7 @@ public final class Replicator implements AutoCloseable {
     private final NodeClock clock;
     private final LinkTransport transport;
     private final SectionCompressor compressor = new SectionCompressor();
-    private final InboundPacer pacer = new InboundPacer();
+    private final InboundPacer pacer;
     private final LinkTable links;
     private final Sender sender;
     private final Receiver receiver;
@@ -54,18 +56,18 @@ public final class Replicator implements AutoCloseable {
             Site localSite,
             int partitionCount,
             ReplicatorSettings settings,
-            NodeClock clock,
+            NodeClock clock, ShardScheduler scheduler,
             RandomGenerator random,
             LinkTransport transport,
             IntUnaryOperator remoteLeaders) {
         this.frameIntervalNanos = settings.frameInterval().toNanos();
         this.acknowledgementIntervalNanos = settings.acknowledgementInterval().toNanos();
         this.clock = clock;
-        this.transport = transport;
+        this.transport = transport; this.pacer = new InboundPacer(scheduler);
         this.links = new LinkTable(localSite, random.nextInt(), clock);
         this.sender = new Sender(localSite, partitionCount, settings, clock, random, links, remoteLeaders);
         this.receiver = new Receiver(localSite.getPeer(), partitionCount, compressor, pacer);
-        this.dispatcher = new FrameDispatcher(localSite.getPeer(), partitionCount, compressor, sender, receiver);
+        this.dispatcher = new FrameDispatcher(localSite.getPeer(), partitionCount, compressor, sender, receiver, scheduler.getQueue(WorkClass.INBOUND_STREAM));
     }
 
     /** Starts both streams of a partition whose leadership this node has acquired. */
@@ -83,7 +85,7 @@ public final class Replicator implements AutoCloseable {
     /** Reports that the partition's {@link ChangeSource#getLastSequence} has advanced. */
     public void onMutationsCommitted(int partition) {
         localWriteCount += sender.scheduleMutations(partition);
-        pacer.recordLocalWrite();
+        
     }
 
     /** Sends again everything that the partition's log still holds. */

@@ -127,6 +127,25 @@ class FlowControlTest {
     }
 
     @Test
+    void deliversOtherLinksWhileOneWaitsForItsTarget() {
+        var sites = new SimulatedSites(2, 2);
+        for (int partition = 0; partition < 2; partition++) {
+            sites.east.moveLeader(partition, 1 + partition);
+            sites.west.moveLeader(partition, 1);
+        }
+        sites.advanceTime(Duration.ofSeconds(1));
+        sites.west.stores.get(0).overloaded = true;
+        sites.east.stores.get(0).writeDocument(Key.of("manifest"), sites.createEncodedContent(100));
+        sites.advanceTime(Duration.ofMillis(200));
+
+        sites.east.stores.get(1).writeDocument(Key.of("pallet"), sites.createEncodedContent(100));
+        sites.advanceTime(Duration.ofMillis(200));
+
+        assertThat(sites.west.stores.get(0).documents).isEmpty();
+        assertThat(sites.west.stores.get(1).documents).hasSize(1);
+    }
+
+    @Test
     void keepsUpWithSourceButDelaysBacklogWhileTargetIsNearOverload() {
         var sites = new SimulatedSites(1, 1);
         SlowStore target = sites.west.stores.getFirst();

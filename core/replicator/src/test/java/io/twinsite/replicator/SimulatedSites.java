@@ -68,7 +68,7 @@ final class SimulatedSites {
             if (nowNanos % TICK_NANOS == 0) {
                 site.commitAndTick();
             }
-            site.replicators.forEach(Replicator::flush);
+            site.endTurn();
             site.outgoingPath.deliverFrames(nowNanos);
         }
     }

@@ -19,7 +19,9 @@ public final class ShardScheduler {
     /** The weight of a turn in the average is the inverse of this, so that one pause does not cause a second. */
     private static final int SMOOTHING_TURN_COUNT = 8;
 
-    private final WorkQueue[] queues;
+    private static final long CLIENT_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+ private final WorkQueue[] queues;
     private final Map<WorkClass, WorkQueue> queuesByClass = new EnumMap<>(WorkClass.class);
     private long averageTurnNanos;
 
@@ -50,6 +52,11 @@ public final class ShardScheduler {
     /** Returns the moving average of the turns' durations, which is the estimate of the thread's load. */
     public long getAverageTurnNanos() {
         return averageTurnNanos;
+    }
+
+    /** Returns false if no client request has run lately, so that there is no latency to protect. */
+    public boolean isServingClients() {
+        return getQueue(WorkClass.CLIENT).hasWorkedWithin(CLIENT_IDLE_NANOS);
     }
 
     /** Returns whether another turn should follow without waiting for input. */

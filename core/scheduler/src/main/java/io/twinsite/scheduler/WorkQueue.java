@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
 /**
- * The time slice and the waiting tasks of one {@link WorkClass}. Work runs either at once, between {@link #tryBeginWork}
+ * The time slice and the waiting tasks of one {@link WorkClass}. Work runs either at once, between {@link #beginWork}
  * and {@link #endWork}, or later as a task. The last item of a slice may overrun it, so that no item is too large.
  */
 public final class WorkQueue {
@@ -22,7 +22,7 @@ public final class WorkQueue {
     private long extraItemCount;
     private long totalNanos;
     private long totalItemCount;
-    private long workStartNanos;
+    private long workStartNanos = Long.MIN_VALUE;
     private int workDepth;
     private boolean wasSliceExhausted;
 
@@ -46,14 +46,8 @@ public final class WorkQueue {
         return Math.max(usedNanos + runningNanos, (usedItemCount - extraItemCount) * MIN_ITEM_NANOS) < sliceNanos;
     }
 
-    /** Calls {@link #beginWork} and returns true, unless the slice is spent or the caller would overtake a task. */
-    public boolean tryBeginWork() {
-        if ((workDepth == 0 && !tasks.isEmpty()) || !hasBudget()) {
-            return false;
-        }
-        beginWork();
-        return true;
-    }
+/** Returns false if the slice is spent, or if the caller would overtake a task. */
+public boolean canRunNow() { return (workDepth > 0 || tasks.isEmpty()) && hasBudget(); }
 
     /** Charges the time until {@link #endWork} to this class. Calls may nest. */
     public void beginWork() {
@@ -68,6 +62,21 @@ public final class WorkQueue {
             usedNanos += durationNanos;
             totalNanos += durationNanos;
         }
+    }
+
+    /** Runs {@code work} at once, whatever is left of the slice. */
+    public void runWork(Runnable work) {
+        beginWork();
+        try {
+            work.run();
+        } finally {
+            endWork();
+        }
+    }
+
+    public void consumeItems(long itemCount) {
+        usedItemCount += itemCount;
+        totalItemCount += itemCount;
     }
 
     /** Charges one item of {@code sizeBytes}. */
@@ -93,6 +102,10 @@ public final class WorkQueue {
     /** Returns the items that were charged since the start. A large one counts several times. */
     public long getTotalItemCount() {
         return totalItemCount;
+    }
+
+    boolean hasWorkedWithin(long durationNanos) {
+        return workStartNanos > monotonicClock.getAsLong() - durationNanos;
     }
 
     void runTasks() {
@@ -122,10 +135,7 @@ public final class WorkQueue {
         return !tasks.isEmpty() && (wasSliceExhausted || !hasBudget());
     }
 
-    private void consumeItems(long itemCount) {
-        usedItemCount += itemCount;
-        totalItemCount += itemCount;
-    }
+
 
     private static long countItems(long sizeBytes) {
         return 1 + sizeBytes / BYTES_PER_ITEM;

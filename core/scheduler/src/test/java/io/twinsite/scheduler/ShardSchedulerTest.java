@@ -115,9 +115,9 @@ class ShardSchedulerTest {
         WorkQueue queue = scheduler.getQueue(WorkClass.CATCH_UP);
         queue.addTask(() -> {});
 
-        assertThat(queue.tryBeginWork()).isFalse();
+        assertThat(queue.canRunNow()).isFalse();
         scheduler.runTasks();
-        assertThat(queue.tryBeginWork()).isTrue();
+        assertThat(queue.canRunNow()).isTrue();
     }
 
     /** Runs other work, a batch and its commit, and returns the batch's item count. */

@@ -1,5 +1,6 @@
 package io.twinsite.shard;
 
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
@@ -66,7 +67,7 @@ public final class Shard implements AutoCloseable {
     private final PeerShards peerShards;
     private final Replicator replicator;
     private final ShardContext storeContext;
-    private final MultiRaft raft;
+    private final ShardScheduler scheduler; private final MultiRaft raft;
     private final ShardPersistence persistence;
     private final LeaderAnnouncer announcer;
     private final SiteClock siteClock;
@@ -95,19 +96,6 @@ public final class Shard implements AutoCloseable {
                 settings.self(), clock, peerShards, environment.leaders(), environment.clusterVersion());
         siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
         clockExchange = new ClockExchange(settings.self(), siteClock, announcer, peerShards, environment);
-        replicator = new Replicator(
-                site,
-                settings.partitionCount(),
-                settings.replicator(),
-                clock,
-                environment.random(),
-                (address, frame) -> transport.sendFrame(
-                        new NodeId(site.getPeer(), LinkAddress.getNodeNumber(address)),
-                        LinkAddress.getShardIndex(address),
-                        FrameKind.STREAM,
-                        frame,
-                        frame.length),
-                partition -> findRemoteLeader(environment.leaders(), partition));
         storeContext = new ShardContext(
                 site,
                 clock,
@@ -116,13 +104,25 @@ public final class Shard implements AutoCloseable {
                 environment.engine().getShard(shardIndex),
                 environment.dictionaries(),
                 environment.clusterVersion(),
-                replicator::onMutationsCommitted);
+                this::onMutationsCommitted);
         storeContext.setSiteTime(siteClock);
-        raft = new MultiRaft(
+        scheduler = storeContext.getScheduler();
+        replicator = new Replicator(
+                site,
+                settings.partitionCount(),
+                settings.replicator(), clock, scheduler,
+                environment.random(),
+                (address, frame) -> transport.sendFrame(
+                        new NodeId(site.getPeer(), LinkAddress.getNodeNumber(address)),
+                        LinkAddress.getShardIndex(address),
+                        FrameKind.STREAM,
+                        frame,
+                        frame.length),
+                partition -> findRemoteLeader(environment.leaders(), partition));
+raft = new MultiRaft(
                 settings.self().number(),
                 id,
-                settings.raft(),
-                clock,
+                settings.raft(), clock, scheduler,
                 environment.random(),
                 new WalLogStore(environment.wal().getShard(shardIndex)),
                 (node, index, buffer, length) ->
@@ -299,7 +299,7 @@ public final class Shard implements AutoCloseable {
 
     /** Returns whether another turn should follow without waiting for input. */
     public boolean hasPendingWork() {
-        return replicator.hasPendingWork();
+        return scheduler.hasPendingWork() || replicator.hasPendingWork();
     }
 
     public int getIndex() {
@@ -319,7 +319,10 @@ public final class Shard implements AutoCloseable {
         return Arrays.stream(partitions).filter(Objects::nonNull).toList();
     }
 
-    public MultiRaft getRaft() {
+    /** The host reports each turn to {@link ShardScheduler#recordTurn}. */
+public ShardScheduler getScheduler() { return scheduler; }
+
+public MultiRaft getRaft() {
         return raft;
     }
 
@@ -453,4 +456,6 @@ public final class Shard implements AutoCloseable {
                 .getPartition(key.getPartition(partitions.length))
                 .getDocuments();
     }
+
+private void onMutationsCommitted(int partition) { replicator.onMutationsCommitted(partition); }
 }

@@ -170,7 +170,7 @@ public final class ShardRunner implements PeerListener {
         long startNanos = turnStartNanos;
         runOrFail(shard::flush);
         turnStartNanos = System.nanoTime();
-        latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
+        shard.getScheduler().recordTurn(turnStartNanos - startNanos); latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();

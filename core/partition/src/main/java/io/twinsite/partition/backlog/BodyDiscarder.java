@@ -4,7 +4,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.HeaderField;
@@ -37,7 +37,7 @@ public final class BodyDiscarder {
         task.start();
     }
 
-    private boolean discardRange(BackgroundQueue queue) {
+    private boolean discardRange(WorkQueue queue) {
         long firstSequence = 1
                 + Math.max(
                         state.getValue(HeaderField.DISCARDED_SEQUENCE), state.getValue(HeaderField.TRIMMED_SEQUENCE));

@@ -4,7 +4,7 @@ import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.PendingLoads;
@@ -40,7 +40,7 @@ final class ConflictPurge implements BatchTask.Job {
     }
 
     @Override
-    public boolean runBatch(BackgroundQueue queue) {
+    public boolean runBatch(WorkQueue queue) {
         var rows = loads.tryRead(state.getContext().getStorage(), this::readRows);
         if (rows == null) {
             return true;

@@ -3,7 +3,7 @@ package io.twinsite.partition.document;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.PendingLoads;
@@ -100,7 +100,7 @@ final class FutureVersionCounter {
         private long position = ScanOrder.START;
 
         @Override
-        public boolean runBatch(BackgroundQueue queue) {
+        public boolean runBatch(WorkQueue queue) {
             var documents = state.getCommitted().getStorage().getDocuments();
             var page = loads.tryRead(context.getStorage(), () -> documents.scanMetadata(position, DOCUMENTS_PER_BATCH));
             if (page == null) {

@@ -1,5 +1,6 @@
 package io.twinsite.partition.lock;
 
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -15,7 +16,7 @@ import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderClock;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.shard.TimerQueue;
 import io.twinsite.partition.state.HeaderField;
@@ -59,7 +60,7 @@ final class DocumentLock {
         this.onRemoved = onRemoved;
         this.queue = new WriteQueue(state, key, lockRecord);
         this.heldMismatches = new HeldMismatches(state, services.replies());
-        this.drainTask = new BatchTask(state, this::drainBatch);
+        this.drainTask = new BatchTask(state, WorkClass.LOCK_DRAIN, this::drainBatch);
     }
 
     LockRecord getRecord() {
@@ -202,7 +203,7 @@ final class DocumentLock {
         }
     }
 
-    private boolean drainBatch(BackgroundQueue backgroundQueue) {
+    private boolean drainBatch(WorkQueue workQueue) {
         if (canDrain()) {
             var documents = state.getCommitted().getStorage().getDocuments();
             if (loads.isLoading()
@@ -212,7 +213,7 @@ final class DocumentLock {
             services.damageGuard().requireDrainable(key);
         }
         try {
-            while (canDrain() && backgroundQueue.hasBudget() && queue.tryReadHead(loads)) {
+            while (canDrain() && workQueue.hasBudget() && queue.tryReadHead(loads)) {
                 applyDeferredWrite(queue.removeHead());
                 grantQueuedLockIfNext();
             }

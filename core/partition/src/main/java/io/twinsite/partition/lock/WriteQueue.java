@@ -1,5 +1,6 @@
 package io.twinsite.partition.lock;
 
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Request;
@@ -92,7 +93,7 @@ final class WriteQueue {
         byte[] recordKey = DeferredWriteCodec.encodeKey(key, position);
         byte[] value = readAheadValues.remove();
         state.deleteRecord(Table.QUEUES, recordKey);
-        state.getContext().getBackgroundQueue().consumeBudget(value.length);
+        state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).consumeBudget(value.length);
         var write = DeferredWriteCodec.decodeValue(key, value);
         updateCounts(write, -1, -value.length);
         return new Head(position, write, waiters.removeWaiter(position, write));
@@ -115,7 +116,7 @@ final class WriteQueue {
             lockRecord.deleteEndPosition = lockRecord.tailPosition;
         }
         state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
-        state.getContext().getBackgroundQueue().extendBudget(value.length);
+        state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).extendBudget(value.length);
         updateCounts(write, 1, value.length);
     }
 

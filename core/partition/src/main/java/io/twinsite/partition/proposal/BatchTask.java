@@ -1,17 +1,18 @@
 package io.twinsite.partition.proposal;
 
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.DamagedDocumentException;
 import java.time.Duration;
 
-/** Runs a leader's long job in batches on the shard's background queue, and waits for their commit if memory is short. */
+/** Runs a leader's long job in batches in the time slices of its class, and waits for their commit if memory is short. */
 public final class BatchTask {
 
     private static final int MIN_PIPELINED_BATCHES = 2;
     private static final Duration REPAIR_RETRY_INTERVAL = Duration.ofMillis(50);
 
     private final LeaderState state;
-    private final Job job;
+    private final WorkQueue queue; private final Job job;
     private boolean hasWork;
     private boolean isQueued;
     private int uncommittedBatchCount;
@@ -24,10 +25,12 @@ public final class BatchTask {
          *
          * @throws DamagedDocumentException only between items; the batch runs again later
          */
-        boolean runBatch(BackgroundQueue queue);
+        boolean runBatch(WorkQueue queue);
     }
 
-    public BatchTask(LeaderState state, Job job) {
+    public BatchTask(LeaderState state, Job job) { this(state, WorkClass.MAINTENANCE, job); }
+
+ public BatchTask(LeaderState state, WorkClass workClass, Job job) { this.queue = state.getContext().getScheduler().getQueue(workClass);
         this.state = state;
         this.job = job;
     }
@@ -44,7 +47,7 @@ public final class BatchTask {
                 && (uncommittedBatchCount < MIN_PIPELINED_BATCHES
                         || state.getContext().getAdmission().hasSpareMemory())) {
             isQueued = true;
-            state.getContext().getBackgroundQueue().addTask(this::runBatch);
+            queue.addTask(this::runBatch);
         }
     }
 
@@ -64,7 +67,7 @@ public final class BatchTask {
         // A leadership transfer completes only when the log stops growing.
         if (!state.getLog().isTransferringLeadership()) {
             try {
-                hasWork = job.runBatch(state.getContext().getBackgroundQueue());
+                hasWork = job.runBatch(queue);
             } catch (DamagedDocumentException _) {
                 retryAfterRepair();
                 return;

@@ -10,7 +10,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.PendingLoads;
@@ -76,7 +76,7 @@ public final class DisplacedVersions {
     }
 
     /** Removes a batch of the committed rows, and returns whether more may follow. */
-    boolean removeRows(BackgroundQueue queue) {
+    boolean removeRows(WorkQueue queue) {
         var table = state.getCommitted().getTable(Table.MERGE_VERSIONS);
         var rows = loads.tryRead(
                 state.getContext().getStorage(),

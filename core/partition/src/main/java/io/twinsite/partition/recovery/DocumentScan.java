@@ -6,7 +6,7 @@ import io.twinsite.model.Key;
 import io.twinsite.partition.api.LostRecord;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ScanOrder;
@@ -29,7 +29,7 @@ final class DocumentScan {
     }
 
     /** Passes the next page's keys, with their newest metadata, to {@code visitor}; returns whether more follow. */
-    boolean visitPage(BackgroundQueue queue, BiConsumer<Key, DocumentMetadata> visitor) {
+    boolean visitPage(WorkQueue queue, BiConsumer<Key, DocumentMetadata> visitor) {
         long position = state.getValue(HeaderField.MERGE_SCAN_POSITION);
         var documents = state.getCommitted().getStorage().getDocuments();
         ScanPage page = loads.tryRead(

@@ -12,7 +12,7 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
 import java.util.concurrent.TimeUnit;
@@ -215,7 +215,7 @@ public final class MergeCoordinator {
                 && state.getValue(HeaderField.LOCK_COUNT) + state.getValue(HeaderField.DEFERRED_COUNT) > 0;
     }
 
-    private boolean runBatch(BackgroundQueue queue) {
+    private boolean runBatch(WorkQueue queue) {
         if (!barrier.pollPassed() || isRebuildBlockedByLocks()) {
             schedulePoll();
             return false;
@@ -247,7 +247,7 @@ public final class MergeCoordinator {
                 && finishMerge(queue);
     }
 
-    private boolean sendPage(BackgroundQueue queue) {
+    private boolean sendPage(WorkQueue queue) {
         if (state.getCommitted().getStorage().getMutationLog().getSizeBytes() >= MAX_LOG_BYTES) {
             state.logValue(HeaderField.TRIMMED_SEQUENCE);
             schedulePoll();
@@ -269,7 +269,7 @@ public final class MergeCoordinator {
     }
 
     /** Ends the merge, after a rebuild has removed what the other side did not send. Returns whether work remains. */
-    private boolean finishMerge(BackgroundQueue queue) {
+    private boolean finishMerge(WorkQueue queue) {
         if (merge.isPeerStreamReplaced() && displacedVersions.removeRows(queue)) {
             return true;
         }

@@ -11,7 +11,7 @@ import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.MergeState;
-import io.twinsite.partition.shard.BackgroundQueue;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.TableRecord;
@@ -57,7 +57,7 @@ public final class TombstonePurger {
     }
 
     // The scan sees committed rows only, so every tombstone that it finds is below the committed checkpoint.
-    private boolean purgeBatch(BackgroundQueue queue) {
+    private boolean purgeBatch(WorkQueue queue) {
         if (merge.isMerging()) {
             return false;
         }

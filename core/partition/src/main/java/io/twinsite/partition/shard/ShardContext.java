@@ -1,5 +1,6 @@
 package io.twinsite.partition.shard;
 
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
@@ -36,7 +37,7 @@ public final class ShardContext {
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
-    private final BackgroundQueue backgroundQueue;
+    private final ShardScheduler scheduler;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
 
@@ -60,7 +61,7 @@ public final class ShardContext {
         this.clusterVersion = clusterVersion;
         this.compressor = dictionaries.createCompressor();
         this.mutationListener = mutationListener;
-        this.backgroundQueue = new BackgroundQueue(clock::getMonotonicNanos);
+        this.scheduler = new ShardScheduler(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
         this.admission = new AdmissionControl(settings, storage, counters);
         this.deferredReplies = new DeferredReplies(admission, timers);
@@ -75,9 +76,9 @@ public final class ShardContext {
         backlogBudget.checkIfDue(clock.getMonotonicNanos());
     }
 
-    /** Ends a turn: runs background work, then lets each changed partition propose one entry. Call it before Raft's flush. */
+    /** Ends a turn: runs the waiting tasks, then lets each changed partition propose one entry. Call it before Raft's flush. */
     public void flush() {
-        backgroundQueue.runTasks();
+        scheduler.runTasks();
         while (!flushActions.isEmpty()) {
             flushActions.remove().run();
         }
@@ -163,8 +164,8 @@ public final class ShardContext {
         return admission;
     }
 
-    public BackgroundQueue getBackgroundQueue() {
-        return backgroundQueue;
+    public ShardScheduler getScheduler() {
+        return scheduler;
     }
 
     public DeferredReplies getDeferredReplies() {
@@ -177,7 +178,7 @@ public final class ShardContext {
 
     /**
      * Charges {@code documentCount} to the shard's rate for scans that nobody waits for, and returns the delay until the
-     * caller may continue. On cold data each document is a disk read, which the background queue does not count.
+     * caller may continue. On cold data each document is a disk read, which the scheduler does not count.
      */
     public long reserveScanNanos(int documentCount) {
         long nowNanos = getMonotonicNanos();

@@ -1,5 +1,8 @@
 package io.twinsite.replicator.receiver;
 
+import io.twinsite.scheduler.WorkQueue;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.wire.Message;
 import java.util.ArrayList;
@@ -7,10 +10,11 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Divides a shard between local requests and the other site's mutations.
+ * Limits how fast a shard takes the other site's mutations.
  *
  * <p>Mutations are guaranteed somewhat more than the rate at which the other site creates them, so replication keeps
- * up under any local load. Beyond that rate they get only a {@link CatchUpWindow}, so a backlog takes spare capacity.
+ * up under any local load. Beyond that rate they get only the rest of their time slice and a {@link
+ * CatchUpWindow}, so a backlog takes spare capacity.
  */
 public final class InboundPacer {
     private static final double GUARANTEED_RATE_FACTOR = 1.25;
@@ -19,19 +23,16 @@ public final class InboundPacer {
     /** The unused guarantee that a turn inherits, which lets the frames that a short pause delayed pass at once. */
     private static final double MAX_BURST_SECONDS = 0.1;
 
-    /** The mutations that a turn may take beyond the guarantee. */
-    private static final int EXTRA_MUTATIONS_PER_TURN = 256;
-
     /** A smaller batch comes from a stream without a backlog, and waits for no commit. */
     private static final int MIN_LARGE_BATCH_BYTES = 8 << 10;
 
     /** Bounds the guarantee, for a shard that is slower than its sources. */
     private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
-    /** A shard without local writes for {@link #IDLE_NANOS} has no latency to protect, and converges faster with this. */
+    /** A shard without clients has no latency to protect, and converges faster with this. */
     private static final int MIN_IDLE_WINDOW_BYTES = 512 << 10;
 
-    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    
 
     /** After this time a batch stops counting, so that a partition without a quorum does not hold back the others. */
     private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -43,33 +44,29 @@ public final class InboundPacer {
         }
     }
 
-    private final CatchUpWindow window = new CatchUpWindow();
+    private final ShardScheduler scheduler; private final WorkQueue workQueue; private final CatchUpWindow window = new CatchUpWindow();
     private final List<PendingBatch> pendingBatches = new ArrayList<>();
     private long uncommittedBytes;
     private long uncommittedExtraBytes;
     private long latestCommittedStartNanos = Long.MIN_VALUE;
     private double guaranteedCount;
-    private long extraCount = EXTRA_MUTATIONS_PER_TURN;
     private long turnStartNanos;
-    private long idleFromNanos = Long.MIN_VALUE;
+    
 
-    public void recordLocalWrite() {
-        idleFromNanos = turnStartNanos + IDLE_NANOS;
-    }
+public InboundPacer(ShardScheduler scheduler) { this.scheduler = scheduler; this.workQueue = scheduler.getQueue(WorkClass.INBOUND_STREAM); }
 
     /** Renews the allowances. {@code sourceMutationsPerSecond} is the rate at which this shard's sources grow. */
     public void startTurn(long sourceMutationsPerSecond, long nowNanos) {
         double rate = (double) sourceMutationsPerSecond * GUARANTEED_RATE_FACTOR;
         double elapsedSeconds = Math.clamp((double) (nowNanos - turnStartNanos) / NANOS_PER_SECOND, 0, 1);
         guaranteedCount = Math.min(guaranteedCount, rate * MAX_BURST_SECONDS) + rate * elapsedSeconds;
-        extraCount = EXTRA_MUTATIONS_PER_TURN;
         turnStartNanos = nowNanos;
         pendingBatches.removeIf(batch -> trySettleBatch(batch, nowNanos));
     }
 
     /** Returns whether {@code message} may be applied to {@code target} in this turn. */
     boolean canDeliver(TargetStore target, Message message) {
-        if (target.isOverloaded() || (guaranteedCount <= 0 && extraCount <= 0)) {
+        if (target.isOverloaded() || (guaranteedCount <= 0 && !workQueue.hasBudget())) {
             return false;
         }
         if (!isLarge(message)) {
@@ -93,13 +90,11 @@ public final class InboundPacer {
     void chargeMutations(int mutationCount) {
         if (guaranteedCount > 0) {
             guaranteedCount -= mutationCount;
-        } else {
-            extraCount -= mutationCount;
-        }
+        } workQueue.consumeItems(mutationCount);
     }
 
     private long getWindowBytes() {
-        return Math.max(window.getSizeBytes(), turnStartNanos >= idleFromNanos ? MIN_IDLE_WINDOW_BYTES : 0);
+        return Math.max(window.getSizeBytes(), scheduler.isServingClients() ? 0 : MIN_IDLE_WINDOW_BYTES);
     }
 
     private static boolean isLarge(Message message) {

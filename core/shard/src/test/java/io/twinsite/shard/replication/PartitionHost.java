@@ -300,14 +300,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     }
 
     private void startProcess() {
-        replicator = new Replicator(
-                site,
-                1,
-                pair.replicatorSettings,
-                this,
-                pair.random,
-                (_, frame) -> outgoingFrames.add(frame),
-                _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
         context = new ShardContext(
                 site,
                 this,
@@ -318,6 +310,14 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 new ClusterVersion(isEarlierRelease ? ClusterVersion.V1 : ClusterVersion.LATEST),
                 _ -> recordCommittedWrites());
         context.setSiteTime(this);
+        replicator = new Replicator(
+                site,
+                1,
+                pair.replicatorSettings,
+                this, context.getScheduler(),
+                pair.random,
+                (_, frame) -> outgoingFrames.add(frame),
+                _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0]);
