@@ -1,5 +1,6 @@
 package io.twinsite.server;
 
+import java.util.concurrent.Executor;
 import io.netty.channel.EventLoop;
 import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
@@ -88,7 +89,7 @@ final class NodeServer {
                     config.shardCount(),
                     identity,
                     members,
-                    transport -> createShard(index, transport),
+                    (transport, executor) -> createShard(index, transport, executor),
                     this::haltNode));
         }
         services = new NodeServices(
@@ -147,14 +148,13 @@ final class NodeServer {
         return new ListeningPort(configKey, new Address(host, port), controlLoop);
     }
 
-    private Shard createShard(int shardIndex, ShardTransport transport) {
+    private Shard createShard(int shardIndex, ShardTransport transport, Executor executor) {
         var random = new SplittableRandom(new SecureRandom().nextLong());
         return new Shard(
                 shardIndex,
                 shardSettings,
                 new ShardEnvironment(
-                        clock,
-                        random,
+                        clock, random, executor,
                         storage.getWal().getLog(),
                         storage.getEngine(),
                         storage.getSalvage(),

@@ -1,5 +1,6 @@
 package io.twinsite.partition;
 
+import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.ErrorCode;
@@ -52,7 +53,9 @@ final class PartitionLeader {
     private static final Response.Failure REBUILDING = new Response.Failure(
             ErrorCode.OVERLOADED, "the partition is being rebuilt from the other site; retry later");
 
-    private final ShardContext context;
+    private static final Response.Failure TOO_MANY_REQUESTS = new Response.Failure(ErrorCode.OVERLOADED, "too many requests for the partition are in progress: active_requests=%1$d, limit=%1$d".formatted(AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION));
+
+private final ShardContext context;
     private final LeaderState state;
     private final Replies replies;
     private final LockManager locks;
@@ -202,8 +205,8 @@ final class PartitionLeader {
         }
         var admission = context.getAdmission();
         // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
-        if (admission.isRequestLimitReached() && !locks.isReleaseByHolder(request)) {
-            return admission.refuseExcessRequest();
+        if (state.isRequestLimitReached() && !locks.isReleaseByHolder(request)) {
+            return TOO_MANY_REQUESTS;
         }
         boolean addsData = request instanceof Request.Write || request instanceof Request.Lock;
         return addsData ? admission.checkWrite() : admission.checkRead();

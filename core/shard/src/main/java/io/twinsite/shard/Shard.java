@@ -1,5 +1,7 @@
 package io.twinsite.shard;
 
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.shard.admission.AdmissionController;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
@@ -77,7 +79,7 @@ public final class Shard implements AutoCloseable {
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
     private final RangeRepairer rangeRepairer;
-    private final DamageBarrier damageBarrier;
+    private final DamageBarrier damageBarrier; private final RequestExecutor requestExecutor; private final AdmissionController admission;
     private final SalvageStore salvageStore;
     private IntFunction<List<Integer>> holderFinder = _ -> List.of();
     private boolean isDrained;
@@ -133,7 +135,7 @@ raft = new MultiRaft(
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
-        recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
+        requestExecutor = new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor()); admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count()); recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
@@ -160,52 +162,17 @@ raft = new MultiRaft(
         siteSpace.setMembers(members);
     }
 
-    /**
-     * See {@link DocumentTable#prefetchDocument}. Loads nothing for a request that would be refused, so that its refusal
-     * is cheap and immediate.
-     */
-    public boolean prefetchDocument(Request request, Runnable onLoaded) {
-        Key key = request.key();
 
-        Partition partition = partitions[key.getPartition(partitions.length)];
-        return partition != null
-                && partition.isAcceptingRequests()
-                && getDocuments(key).prefetchDocument(key, mayReadContent(request), onLoaded);
-    }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */
     public int estimateDocumentBytes(Key key) {
-        return getDocuments(key).estimateSizeBytes(key);
+        return requestExecutor.getDocuments(key).estimateSizeBytes(key);
     }
 
-    /** Calls {@link Partition#runAfterCommit} for the partition of {@code key}. */
-    public void runAfterCommit(Key key, Runnable action) {
-        Partition partition = partitions[key.getPartition(partitions.length)];
-        if (partition == null) {
-            action.run();
-        } else {
-            partition.runAfterCommit(action);
-        }
-    }
 
-    /** Executes a request for a key of this shard. {@code callback} runs once; for a refusal, during this call. */
-    public void submitRequest(Request request, Consumer<Response> callback) {
-        int partitionIndex = request.key().getPartition(partitions.length);
-        Partition partition = partitions[partitionIndex];
-        if (partition == null) {
-            callback.accept(Replies.NOT_LEADER);
-        } else if (persistence.getPendingWalBytes() > ShardPersistence.MAX_PENDING_WAL_BYTES) {
-            callback.accept(new Response.Failure(
-                    ErrorCode.OVERLOADED,
-                    "the write-ahead log is behind: pending_bytes=%d, limit=%d"
-                            .formatted(persistence.getPendingWalBytes(), ShardPersistence.MAX_PENDING_WAL_BYTES)));
-        } else if (partition.isAcceptingRequests() && !spaceAdmission.canAdmitRequest(partitionIndex, request)) {
-            storeContext.countEvent(StoreCounter.DISK_FULL_REFUSALS);
-            callback.accept(spaceAdmission.createRefusal(partitionIndex));
-        } else {
-            partition.submit(request, callback);
-        }
-    }
+
+/** Executes a request for a key of this shard. {@code callback} runs once, possibly during this call. */
+    public void submitRequest(Request request, Consumer<Response> callback) { admission.submitRequest(request, callback); }
 
     /**
      * Handles a peer's frame, which is the first {@code length} bytes. Keeps no reference to {@code buffer}.
@@ -278,7 +245,7 @@ raft = new MultiRaft(
         raft.setLeadershipEligible(!isDrained && health.isHealthy());
         persistence.tick(clock.getMonotonicNanos());
         damageBarrier.reportStoredDamage();
-        raft.tick();
+        raft.tick(); admission.tick();
         damageBarrier.runStep(storeContext::tick);
         damageBarrier.runStep(replicator::tick);
         announcer.tick();
@@ -321,6 +288,8 @@ raft = new MultiRaft(
 
     /** The host reports each turn to {@link ShardScheduler#recordTurn}. */
 public ShardScheduler getScheduler() { return scheduler; }
+
+public AdmissionController getAdmission() { return admission; }
 
 public MultiRaft getRaft() {
         return raft;
@@ -439,23 +408,9 @@ public MultiRaft getRaft() {
     }
 
     // The request is not yet validated, so its paths are not parsed.
-    private static boolean mayReadContent(Request request) {
-        if (!(request instanceof Request.Write write)) {
-            return true;
-        }
-        if (!(write.update() instanceof Update.Edit edit)) {
-            return false;
-        }
-        return edit.body() != null
-                || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);
-    }
 
-    private DocumentTable getDocuments(Key key) {
-        return storeContext
-                .getStorage()
-                .getPartition(key.getPartition(partitions.length))
-                .getDocuments();
-    }
+
+
 
 private void onMutationsCommitted(int partition) { replicator.onMutationsCommitted(partition); }
 }

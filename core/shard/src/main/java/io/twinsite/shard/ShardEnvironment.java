@@ -1,5 +1,6 @@
 package io.twinsite.shard;
 
+import java.util.concurrent.Executor;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
@@ -14,10 +15,11 @@ import java.util.random.RandomGenerator;
  * Everything through which a shard reaches the outside.
  *
  * @param random used by this shard only; must yield different values on each boot
+ * @param executor runs an action as a later input of the shard; may be called from any thread
  */
 public record ShardEnvironment(
         NodeClock clock,
-        RandomGenerator random,
+        RandomGenerator random, Executor executor,
         WriteAheadLog wal,
         StorageEngine engine,
         SalvageStore salvage,

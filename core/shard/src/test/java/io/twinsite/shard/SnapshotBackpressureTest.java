@@ -105,7 +105,7 @@ class SnapshotBackpressureTest implements NodeClock {
                         ReplicatorSettings.DEFAULTS),
                 new ShardEnvironment(
                         this,
-                        random.split(),
+                        random.split(), deliveries::add,
                         wal,
                         engine,
                         /* salvage= */ null,

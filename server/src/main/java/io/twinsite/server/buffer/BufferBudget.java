@@ -1,5 +1,6 @@
 package io.twinsite.server.buffer;
 
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -9,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * pool cannot stop another client's small requests, and a lightly loaded connection touches no shared counter.
  */
 public final class BufferBudget {
-    private static final int HEAP_DIVISOR = 8;
+    private static final int HEAP_DIVISOR = 8; private static final LongAdder REFUSAL_COUNT = new LongAdder();
 
     private final long poolBytes;
     private final long privateBytes;
@@ -27,7 +28,10 @@ public final class BufferBudget {
         return Math.max(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, minPoolBytes);
     }
 
-    public Account openAccount() {
+    /** Returns the number of failed reservations in all budgets of the process. */
+public static long getRefusalCount() { return REFUSAL_COUNT.sum(); }
+
+public Account openAccount() {
         return new Account();
     }
 
@@ -45,7 +49,7 @@ public final class BufferBudget {
                 return true;
             }
             releaseBytes(byteCount);
-            return false;
+            REFUSAL_COUNT.increment(); return false;
         }
 
         /** Reserves {@code byteCount} bytes even beyond the limits. */

@@ -1,5 +1,6 @@
 package io.twinsite.server.kv;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
@@ -18,6 +19,13 @@ import org.slf4j.LoggerFactory;
 /** Sets up each connection that the KV port accepts. */
 public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     static final int MAX_CONNECTION_COUNT = 8192;
+
+    
+    /**
+     * The reads of up to 64 KiB per connection and poll. They must exceed what the shards serve meanwhile, or an overload
+     * would queue in the socket, where no request can be refused.
+     */
+    private static final int MAX_READS_PER_POLL = 128;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(KvChannelInitializer.class);
 
@@ -55,7 +63,7 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
             refuseConnection(channel);
             return;
         }
-        if (tlsContext != null) {
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL)); if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
         var connection =

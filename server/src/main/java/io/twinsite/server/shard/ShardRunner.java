@@ -1,5 +1,7 @@
 package io.twinsite.server.shard;
 
+import java.util.function.BiFunction;
+import java.util.concurrent.Executor;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.twinsite.model.Key;
@@ -36,8 +38,6 @@ public final class ShardRunner implements PeerListener {
     private final SingleThreadEventLoop eventLoop;
     private final PeerChannel lane;
     private final Shard shard;
-    private final PrefetchQueue prefetchQueue;
-    private final LargeWriteQueue largeWrites;
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
     private final Runnable pollTask = this::recordPoll;
@@ -51,18 +51,15 @@ public final class ShardRunner implements PeerListener {
             int shardCount,
             PeerIdentity identity,
             ClusterMembers members,
-            Function<ShardTransport, Shard> shardFactory,
+            BiFunction<ShardTransport, Executor, Shard> shardFactory,
             Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         eventLoop = (SingleThreadEventLoop) Sockets.createEventLoop("shard-" + shardIndex);
         turns = new TurnScheduler(eventLoop, this::flushShard);
         lane = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
-        shard = shardFactory.apply(lane::sendFrame);
-        latencies = new ShardLatencies(shard.getReplicator().getStreamLatency());
-        largeWrites = new LargeWriteQueue(new LargeWriteHost(), shardCount);
-        prefetchQueue =
-                new PrefetchQueue(shard::prefetchDocument, input -> eventLoop.execute(() -> deliverInput(input)));
-    }
+        shard = shardFactory.apply(lane::sendFrame, input -> eventLoop.execute(() -> deliverInput(input)));
+        latencies = new ShardLatencies(shard.getReplicator().getStreamLatency(), shard.getAdmission().getDelays());
+        }
 
     public EventLoop getEventLoop() {
         return eventLoop;
@@ -96,9 +93,7 @@ public final class ShardRunner implements PeerListener {
             if (callback instanceof TimedCallback timedCallback) {
                 timedCallback.recordArrival(latencies);
             }
-            deliverInput(() -> prefetchQueue.runWhenLoaded(
-                    request, LargeWriteQueue.estimateHeapBytes(request), () -> submitLoadedRequest(request, callback)));
-        } else {
+            deliverInput(() -> shard.submitRequest(request, callback));} else {
             eventLoop.execute(() -> submitRequest(request, callback));
         }
     }
@@ -145,12 +140,7 @@ public final class ShardRunner implements PeerListener {
         deliverInput(() -> shard.onPeerDisconnected(peer));
     }
 
-    private void submitLoadedRequest(Request request, Consumer<Response> callback) {
-        if (callback instanceof TimedCallback timedCallback) {
-            timedCallback.recordLoadEnd();
-        }
-        largeWrites.submitRequest(request, callback);
-    }
+
 
     private void deliverInput(Runnable input) {
         scheduleFlush();
@@ -193,25 +183,5 @@ public final class ShardRunner implements PeerListener {
         }
     }
 
-    private final class LargeWriteHost implements LargeWriteQueue.Host {
-        @Override
-        public void submitRequest(Request request, Consumer<Response> callback) {
-            shard.submitRequest(request, callback);
-        }
 
-        @Override
-        public void runAfterCommit(Key key, Runnable action) {
-            shard.runAfterCommit(key, action);
-        }
-
-        @Override
-        public void runAfterDelay(long delayNanos, Runnable action) {
-            var _ = eventLoop.schedule(() -> deliverInput(action), delayNanos, TimeUnit.NANOSECONDS);
-        }
-
-        @Override
-        public long getMonotonicNanos() {
-            return System.nanoTime();
-        }
-    }
 }

@@ -1,5 +1,6 @@
 package io.twinsite.server.shard;
 
+import io.twinsite.shard.admission.RequestCallback;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
@@ -8,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request's callback that carries the times of its stages, so that timing allocates no object of its own. */
-public abstract class TimedCallback implements Consumer<Response> {
+public abstract class TimedCallback implements RequestCallback {
     private final long creationNanos = System.nanoTime();
     private final @Nullable Stage requestStage;
     private @Nullable ShardLatencies latencies;
@@ -46,7 +47,7 @@ public abstract class TimedCallback implements Consumer<Response> {
         loadEndNanos = arrivalNanos;
     }
 
-    void recordLoadEnd() {
+    @Override public final void onExecutionStarted() {
         loadEndNanos = readStageClock();
     }
 

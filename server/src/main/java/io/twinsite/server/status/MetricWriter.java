@@ -1,5 +1,7 @@
 package io.twinsite.server.status;
 
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -83,10 +85,14 @@ final class MetricWriter {
         snapshots.metricSnapshot(gauge.build());
     }
 
-    void addCounter(String name, String help, long value) {
+    void addCounter(String name, String help, long value) { addCounterValue(name, help, (double) value); }
+
+void addCounter(String name, String help, Duration value) { addCounterValue(name, help, Unit.nanosToSeconds(value.toNanos())); }
+
+private void addCounterValue(String name, String help, double value) {
         var dataPoint = CounterDataPointSnapshot.builder()
                 .labels(labels)
-                .value((double) value)
+                .value(value)
                 .build();
         snapshots.metricSnapshot(CounterSnapshot.builder()
                 .name(PREFIX + name)

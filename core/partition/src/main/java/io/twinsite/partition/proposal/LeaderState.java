@@ -1,5 +1,6 @@
 package io.twinsite.partition.proposal;
 
+import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -44,7 +45,7 @@ public final class LeaderState {
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private final Runnable proposeAction = this::proposeOpenEntry;
     private @Nullable PendingEntry openEntry;
-    private boolean isClosed;
+    private int activeRequestCount; private boolean isClosed;
 
     private static final class PendingEntry {
         final List<Effect> effects = new ArrayList<>(2);
@@ -88,6 +89,11 @@ public final class LeaderState {
     public boolean isClosed() {
         return isClosed;
     }
+
+    /** See {@link AdmissionControl#addActiveRequests}. */
+    public void addActiveRequests(int deltaCount) { activeRequestCount += deltaCount; context.getAdmission().addActiveRequests(deltaCount); }
+
+    public boolean isRequestLimitReached() { return activeRequestCount >= AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION; }
 
     public @Nullable DocumentMetadata getMetadata(Key key) {
         return overlay.getMetadata(key);

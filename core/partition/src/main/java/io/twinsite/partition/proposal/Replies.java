@@ -74,11 +74,10 @@ public final class Replies {
             state.addCommitListener(reply);
             confirmLeadership(reply::completeEvent);
         } else {
-            var admission = state.getContext().getAdmission();
-            admission.addActiveRequests(1);
+            state.addActiveRequests(1);
             sendAfterCommit(
                     outcome -> {
-                        admission.addActiveRequests(-1);
+                        state.addActiveRequests(-1);
                         callback.accept(outcome);
                     },
                     response);
@@ -93,10 +92,10 @@ public final class Replies {
     /** Requests a read-index, and charges the wait to the shard's memory budget. */
     public void confirmLeadership(ReadIndexCallback callback) {
         var admission = state.getContext().getAdmission();
-        admission.addActiveRequests(1);
+        state.addActiveRequests(1);
         admission.addPendingBytes(LeaderState.REQUEST_OVERHEAD_BYTES);
         state.getLog().requestReadIndex(isConfirmed -> {
-            admission.addActiveRequests(-1);
+            state.addActiveRequests(-1);
             admission.addPendingBytes(-LeaderState.REQUEST_OVERHEAD_BYTES);
             callback.onReadIndex(isConfirmed && !state.isClosed());
         });

@@ -83,7 +83,7 @@ public final class DamageGuard {
         }
         var waiters = waitersByPosition.computeIfAbsent(position, _ -> new ArrayList<>());
         waiters.add(new Waiter(request, callback));
-        state.getContext().getAdmission().addActiveRequests(1);
+        state.addActiveRequests(1);
         if (waiters.size() == 1) {
             state.startTimer(MAX_WAIT.toNanos(), () -> {
                 if (waiters.equals(waitersByPosition.get(position))) {
@@ -205,7 +205,7 @@ public final class DamageGuard {
     private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {
         var waiters = waitersByPosition.remove(position);
         if (waiters != null) {
-            state.getContext().getAdmission().addActiveRequests(-waiters.size());
+            state.addActiveRequests(-waiters.size());
             waiters.forEach(waiter -> action.accept(waiter.request(), waiter.callback()));
         }
     }

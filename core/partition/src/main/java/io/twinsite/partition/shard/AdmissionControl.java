@@ -12,21 +12,23 @@ public final class AdmissionControl {
     private static final long MAX_READ_BYTES_PER_TICK = 32 << 20;
 
     /** A saturated shard answers this many in about 0.2 s. A longer queue adds latency and no throughput. */
-    public static final int MAX_ACTIVE_REQUESTS = 4096;
+    private static final int MAX_ACTIVE_REQUESTS = 5120;
 
-    private final StoreSettings settings;
+    /** A partition that is flooded or does not commit leaves the rest to the others. */
+public static final int MAX_ACTIVE_REQUESTS_PER_PARTITION = 4096;
+
+private final StoreSettings settings;
     private final ShardStorage storage;
-    private final StoreCounters counters;
     private final DrainBudget drainBudget = new DrainBudget();
     private long pendingBytes;
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
 
-    AdmissionControl(StoreSettings settings, ShardStorage storage, StoreCounters counters) {
+    AdmissionControl(StoreSettings settings, ShardStorage storage) {
         this.settings = settings;
         this.storage = storage;
-        this.counters = counters;
+        
     }
 
     public DrainBudget getDrainBudget() {
@@ -55,16 +57,10 @@ public final class AdmissionControl {
         deferredReplyCount += deltaCount;
     }
 
-    public boolean isRequestLimitReached() {
-        return activeRequestCount >= MAX_ACTIVE_REQUESTS;
-    }
+/** Returns whether another request may start now. */
+    public boolean hasCapacity() { return activeRequestCount < MAX_ACTIVE_REQUESTS && pendingBytes < settings.maxPendingBytes(); }
 
-    /** Returns the refusal of a request that arrives while {@link #isRequestLimitReached}. */
-    public Failure refuseExcessRequest() {
-        // Under overload most requests end here, and concatenation is much cheaper than formatting.
-        return refuseOverload("too many requests are in progress: active_requests=" + activeRequestCount + ", limit="
-                + MAX_ACTIVE_REQUESTS);
-    }
+
 
     public @Nullable Failure checkRead() {
         return pendingBytes < settings.maxPendingBytes()
@@ -113,8 +109,7 @@ public final class AdmissionControl {
                         .formatted(deferredReplyCount, settings.maxDeferredReplies()));
     }
 
-    private Failure refuseOverload(String message) {
-        counters.incrementCount(StoreCounter.OVERLOAD_REFUSALS);
+    private static Failure refuseOverload(String message) {
         return new Failure(ErrorCode.OVERLOADED, message);
     }
 }

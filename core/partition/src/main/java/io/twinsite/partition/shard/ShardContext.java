@@ -63,7 +63,7 @@ public final class ShardContext {
         this.mutationListener = mutationListener;
         this.scheduler = new ShardScheduler(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
-        this.admission = new AdmissionControl(settings, storage, counters);
+        this.admission = new AdmissionControl(settings, storage);
         this.deferredReplies = new DeferredReplies(admission, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.changeRing = new ChangeRing(settings.changeFeedBytes());

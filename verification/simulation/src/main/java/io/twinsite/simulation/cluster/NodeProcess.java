@@ -206,8 +206,7 @@ public final class NodeProcess {
                 node, new ShardId(shardIndex, shardCount), target, targetIndex, kind, Arrays.copyOf(buffer, length));
         var environment = new ShardEnvironment(
                 clock,
-                scheduler.getRandom().split(),
-                wal,
+                scheduler.getRandom().split(), action -> scheduler.scheduleAfter(0, () -> deliverInput(shardIndex, _ -> action.run())), wal,
                 engine,
                 node.getSalvage(),
                 dictionaries,

@@ -1,5 +1,7 @@
-package io.twinsite.server.shard;
+package io.twinsite.shard.admission;
 
+import static io.twinsite.shard.admission.RequestSizes.getBodyBytes;
+import static io.twinsite.shard.admission.RequestSizes.estimateHeapBytes;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.model.Key;
@@ -24,7 +26,6 @@ final class LargeWriteQueue {
     static final int PAUSE_PER_COMMIT_TIME = 4;
 
     private static final int WINDOW_BYTES = 1 << 20;
-    private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
     private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
 
     /** The shard and its thread. */
@@ -101,7 +102,7 @@ final class LargeWriteQueue {
             WaitingRequest waiting = waitingRequests.removeFirst();
             waitingBytes -= waiting.sizeBytes();
             waitingCountsByKey.computeIfPresent(waiting.request().key(), (_, count) -> count == 1 ? null : count - 1);
-            startRequest(waiting.request(), waiting.callback());
+            if (waiting.callback() instanceof RequestCallback callback && callback.isAbandoned()) { callback.accept(AdmissionController.ABANDONED); } else { startRequest(waiting.request(), waiting.callback()); }
         }
     }
 
@@ -109,18 +110,7 @@ final class LargeWriteQueue {
         return windowUsedBytes < WINDOW_BYTES || getBodyBytes(request) < MIN_LARGE_BODY_BYTES;
     }
 
-    static int estimateHeapBytes(Request request) {
-        boolean editsAttributes = request instanceof Request.Write write && write.update() instanceof Update.Edit;
-        return getBodyBytes(request) + (editsAttributes ? Limits.MAX_ATTRIBUTE_BYTES : REQUEST_OVERHEAD_BYTES);
-    }
 
-    private static int getBodyBytes(Request request) {
-        if (!(request instanceof Request.Write write)) {
-            return 0;
-        }
-        if (write.update() instanceof Update.Put put) {
-            return put.body().length;
-        }
-        return write.update() instanceof Update.Edit edit && edit.body() != null ? edit.body().length : 0;
-    }
+
+
 }

@@ -1,4 +1,4 @@
-package io.twinsite.server.shard;
+package io.twinsite.shard.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.twinsite.server.shard;
+package io.twinsite.shard.admission;
 
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Request;
@@ -14,8 +14,8 @@ import java.util.function.BiPredicate;
  * Requests for one key keep their order.
  */
 final class PrefetchQueue {
-    /** Beyond this, requests run at once and wait for the disk, which slows the reading of sockets. */
-    static final int MAX_WAITING_COUNT = 4096;
+    /** Beyond this, an urgent request runs at once and waits for the disk. */
+    static final int MAX_WAITING_COUNT = 1024;
 
     /** Limits the requests' size in the same way, because no other budget counts a body while it waits here. */
     static final int MAX_WAITING_BYTES = 32 << 20;
@@ -28,15 +28,17 @@ final class PrefetchQueue {
     private int waitingCount;
     private int waitingBytes;
 
-    /** {@code prefetcher} behaves as {@link io.twinsite.shard.Shard#prefetchDocument}. */
+    /** {@code prefetcher} behaves as {@link AdmissionController.Host#prefetchDocument}. */
     PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor) {
         this.prefetcher = prefetcher;
         this.shardExecutor = shardExecutor;
     }
 
-    void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
+    boolean isFull() { return waitingCount >= MAX_WAITING_COUNT; }
+
+void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
         Key key = request.key();
-        if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
+        if (isFull() || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key);
             action.run();
         } else if (waitingByKey.containsKey(key)

@@ -1,0 +1,144 @@
+package io.twinsite.shard;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.Key;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
+import io.twinsite.shard.admission.AdmissionController;
+import io.twinsite.shard.admission.RequestCallback;
+import io.twinsite.shard.space.SpaceAdmission;
+import io.twinsite.storage.DocumentTable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the requests that the {@link AdmissionController} starts to their partitions. */
+final class RequestExecutor implements AdmissionController.Host {
+    private final @Nullable Partition[] partitions;
+    private final ShardContext context;
+    private final ShardPersistence persistence;
+    private final SpaceAdmission spaceAdmission;
+    private final Executor shardExecutor;
+    private final WorkQueue workQueue;
+
+    RequestExecutor(
+            @Nullable Partition[] partitions,
+            ShardContext context,
+            ShardPersistence persistence,
+            SpaceAdmission spaceAdmission,
+            Executor shardExecutor) {
+        this.partitions = partitions;
+        this.context = context;
+        this.persistence = persistence;
+        this.spaceAdmission = spaceAdmission;
+        this.shardExecutor = shardExecutor;
+        this.workQueue = context.getScheduler().getQueue(WorkClass.CLIENT);
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return context.getAdmission().hasCapacity()
+                && persistence.getPendingWalBytes() <= ShardPersistence.MAX_PENDING_WAL_BYTES;
+    }
+
+    @Override
+    public boolean isUrgent(Request request) {
+        Partition partition = findPartition(request.key());
+        return partition == null || !partition.isAcceptingRequests() || partition.isReleaseByHolder(request);
+    }
+
+    @Override
+    public boolean prefetchDocument(Request request, Runnable onLoaded) {
+        Partition partition = findPartition(request.key());
+        return partition != null
+                && partition.isAcceptingRequests()
+                && getDocuments(request.key()).prefetchDocument(request.key(), mayReadContent(request), onLoaded);
+    }
+
+    @Override
+    public void submitRequest(Request request, Consumer<Response> callback) {
+        if (callback instanceof RequestCallback followed) {
+            followed.onExecutionStarted();
+        }
+        workQueue.beginWork();
+        try {
+            executeRequest(request, callback);
+        } finally {
+            workQueue.endWork();
+        }
+    }
+
+    @Override
+    public void runAfterCommit(Key key, Runnable action) {
+        Partition partition = findPartition(key);
+        if (partition == null) {
+            action.run();
+        } else {
+            partition.runAfterCommit(action);
+        }
+    }
+
+    @Override
+    public void runAfterDelay(long delayNanos, Runnable action) {
+        if (delayNanos == 0) {
+            runLater(action);
+        } else {
+            context.getTimers().startTimer(delayNanos, action);
+        }
+    }
+
+    @Override
+    public void runLater(Runnable action) {
+        shardExecutor.execute(action);
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return context.getMonotonicNanos();
+    }
+
+    @Override
+    public void countEvent(StoreCounter counter) {
+        context.countEvent(counter);
+    }
+
+    DocumentTable getDocuments(Key key) {
+        return context.getStorage().getPartition(key.getPartition(partitions.length)).getDocuments();
+    }
+
+    private void executeRequest(Request request, Consumer<Response> callback) {
+        int partitionIndex = request.key().getPartition(partitions.length);
+        Partition partition = partitions[partitionIndex];
+        if (partition == null) {
+            callback.accept(Replies.NOT_LEADER);
+        } else if (partition.isAcceptingRequests() && !spaceAdmission.canAdmitRequest(partitionIndex, request)) {
+            callback.accept(spaceAdmission.createRefusal(partitionIndex));
+        } else {
+            partition.submit(request, callback);
+        }
+    }
+
+    private @Nullable Partition findPartition(Key key) {
+        return partitions[key.getPartition(partitions.length)];
+    }
+
+    // The request is not yet validated, so its paths are not parsed.
+    private static boolean mayReadContent(Request request) {
+        if (!(request instanceof Request.Write write)) {
+            return true;
+        }
+        if (!(write.update() instanceof Update.Edit edit)) {
+            return false;
+        }
+        return edit.body() != null
+                || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);
+    }
+}

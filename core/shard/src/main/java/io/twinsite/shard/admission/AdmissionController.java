@@ -1,0 +1,212 @@
+package io.twinsite.shard.admission;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.twinsite.model.LatencyHistogram;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.WorkQueue;
+import java.util.function.Consumer;
+
+/**
+ * Starts a shard's requests while it has time and capacity for them, queues the others, and refuses those that would wait
+ * too long. A refused request has had no effect. Every response passes this class, which counts all refusals.
+ */
+public final class AdmissionController {
+    /** Leaves a request time to commit before the SDKs' default timeout of 2.5 s. */
+    static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
+
+    static final long MAX_WAITING_BYTES = 128 << 20;
+
+    // Under overload most requests are refused, so a refusal allocates no message.
+    private static final Failure QUEUE_TOO_SLOW = new Failure(
+            ErrorCode.OVERLOADED,
+            "the request would wait too long: expected_delay_ms exceeds limit="
+                    + NANOSECONDS.toMillis(DelayLimit.TARGET_DELAY_NANOS));
+    private static final Failure QUEUE_TOO_LARGE = new Failure(
+            ErrorCode.OVERLOADED, "too many requests are waiting: waiting_bytes exceeds limit=" + MAX_WAITING_BYTES);
+    private static final Failure EXPIRED = new Failure(
+            ErrorCode.OVERLOADED,
+            "the request has waited too long: delay_ms exceeds limit=" + NANOSECONDS.toMillis(MAX_DELAY_NANOS));
+    static final Failure ABANDONED =
+            new Failure(ErrorCode.OVERLOADED, "the client disconnected while its request waited");
+
+    /** The shard behind the controller. */
+    public interface Host extends LargeWriteQueue.Host {
+        /** Returns false while the requests that have started use up a limit, and their commits will free it. */
+        boolean hasCapacity();
+
+        /** Returns whether {@code request} releases a lock, or will be redirected without any work. */
+        boolean isUrgent(Request request);
+
+        /** Starts loading the request's document, and returns whether {@code onLoaded} will run, on any thread. */
+        boolean prefetchDocument(Request request, Runnable onLoaded);
+
+        /** Runs {@code action} as a later input of the shard. May be called from any thread. */
+        void runLater(Runnable action);
+
+        void countEvent(StoreCounter counter);
+    }
+
+    private final Host host;
+    private final WorkQueue workQueue;
+    private final PrefetchQueue prefetches;
+    private final LargeWriteQueue largeWrites;
+    private final FairQueue<PendingRequest> waitingRequests = new FairQueue<>();
+    private final DelayLimit delayLimit = new DelayLimit();
+    private final LatencyHistogram delays = new LatencyHistogram();
+    private final Runnable startTask = this::startWaitingRequests;
+    private long waitingBytes;
+    private boolean isTaskQueued;
+
+    /** A request that has not reached its partition. It runs once its document is in memory. */
+    private final class PendingRequest implements Runnable {
+        final Request request;
+        final RequestCallback callback;
+        final int sizeBytes;
+        long enqueueNanos;
+
+        PendingRequest(Request request, RequestCallback callback) {
+            this.request = request;
+            this.callback = callback;
+            this.sizeBytes = RequestSizes.estimateHeapBytes(request);
+        }
+
+        @Override
+        public void run() {
+            largeWrites.submitRequest(request, callback);
+        }
+    }
+
+    // This holds no request, because a write's callback may wait for a lock while its body is on disk.
+    private final class CountingCallback implements RequestCallback {
+        private final Consumer<Response> callback;
+
+        CountingCallback(Consumer<Response> callback) {
+            this.callback = callback;
+        }
+
+        @Override
+        public void accept(Response response) {
+            if (response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+                host.countEvent(StoreCounter.OVERLOAD_REFUSALS);
+            } else if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL) {
+                host.countEvent(StoreCounter.DISK_FULL_REFUSALS);
+            }
+            callback.accept(response);
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return callback instanceof RequestCallback followed && followed.isAbandoned();
+        }
+
+        @Override
+        public void onExecutionStarted() {
+            if (callback instanceof RequestCallback followed) {
+                followed.onExecutionStarted();
+            }
+        }
+    }
+
+    public AdmissionController(Host host, WorkQueue workQueue, int shardCount) {
+        this.host = host;
+        this.workQueue = workQueue;
+        this.prefetches = new PrefetchQueue(host::prefetchDocument, host::runLater);
+        this.largeWrites = new LargeWriteQueue(host, shardCount);
+    }
+
+    /** Requests for one key start in the order of their arrival. {@code callback} runs once. */
+    public void submitRequest(Request request, Consumer<Response> callback) {
+        var pending = new PendingRequest(request, new CountingCallback(callback));
+        if (waitingRequests.isEmpty() && hasCapacity() && workQueue.hasBudget()) {
+            startRequest(pending);
+        } else if (host.isUrgent(request)) {
+            // A late release would delay the writes in the lock's queue, and could let the holder's token expire.
+            waitingRequests.removeKey(request.key()).forEach(this::startOrRefuseRequest);
+            startRequest(pending);
+        } else {
+            enqueueRequest(pending);
+        }
+    }
+
+    public void tick() {
+        long nowNanos = host.getMonotonicNanos();
+        if (delayLimit.tryEndPeriod(nowNanos) && !waitingRequests.isEmpty()) {
+            waitingRequests
+                    .removeOldest(pending -> nowNanos - pending.enqueueNanos > MAX_DELAY_NANOS)
+                    .forEach(this::startOrRefuseRequest);
+        }
+    }
+
+    /** Returns the delays of the requests that were queued. Thread-safe. */
+    public LatencyHistogram getDelays() {
+        return delays;
+    }
+
+    private boolean hasCapacity() {
+        return host.hasCapacity() && !prefetches.isFull();
+    }
+
+    private void enqueueRequest(PendingRequest pending) {
+        pending.enqueueNanos = host.getMonotonicNanos();
+        if (waitingRequests.isEmpty()) {
+            delayLimit.recordEmptyQueue(pending.enqueueNanos);
+        }
+        if (!delayLimit.tryAdmit(waitingRequests.estimatePosition(pending.request.key()), pending.enqueueNanos)) {
+            pending.callback.accept(QUEUE_TOO_SLOW);
+        } else if (waitingBytes + pending.sizeBytes > MAX_WAITING_BYTES) {
+            pending.callback.accept(QUEUE_TOO_LARGE);
+        } else {
+            waitingRequests.addElement(pending.request.key(), pending);
+            waitingBytes += pending.sizeBytes;
+            queueTaskIfNeeded();
+        }
+    }
+
+    private void queueTaskIfNeeded() {
+        if (!isTaskQueued && !waitingRequests.isEmpty()) {
+            isTaskQueued = true;
+            workQueue.addTask(startTask);
+        }
+    }
+
+    private void startWaitingRequests() {
+        try {
+            while (!waitingRequests.isEmpty() && hasCapacity() && workQueue.hasBudget()) {
+                startOrRefuseRequest(waitingRequests.removeNext());
+            }
+        } finally {
+            isTaskQueued = false;
+            queueTaskIfNeeded();
+        }
+    }
+
+    private void startOrRefuseRequest(PendingRequest pending) {
+        waitingBytes -= pending.sizeBytes;
+        long delayNanos = host.getMonotonicNanos() - pending.enqueueNanos;
+        delays.recordNanos(delayNanos);
+        if (delayNanos > MAX_DELAY_NANOS) {
+            pending.callback.accept(EXPIRED);
+        } else if (pending.callback.isAbandoned()) {
+            pending.callback.accept(ABANDONED);
+        } else {
+            startRequest(pending);
+        }
+    }
+
+    private void startRequest(PendingRequest pending) {
+        delayLimit.recordService();
+        workQueue.beginWork();
+        try {
+            workQueue.consumeBudget(pending.sizeBytes);
+            prefetches.runWhenLoaded(pending.request, pending.sizeBytes, pending);
+        } finally {
+            workQueue.endWork();
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.twinsite.shard.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest implements AdmissionController.Host {
+    private static final Key HOT_KEY = Key.of("pallet-7");
+    private static final int TURN_MILLIS = 10;
+    private static final int REQUESTS_PER_TURN = 200;
+
+    private final ShardScheduler scheduler = new ShardScheduler(this::getMonotonicNanos);
+    private final AdmissionController controller =
+            new AdmissionController(this, scheduler.getQueue(WorkClass.CLIENT), 1);
+    private final List<Request> startedRequests = new ArrayList<>();
+    private final List<Runnable> commitActions = new ArrayList<>();
+    private long nowNanos;
+    private int freeSlotCount;
+    private int keyCount;
+    private long refusalCount;
+
+    private final class Call implements RequestCallback {
+        final long arrivalNanos = nowNanos;
+        long delayMillis = -1;
+        boolean isStarted;
+        boolean isRefused;
+        boolean isDisconnected;
+
+        @Override
+        public void accept(Response refusal) {
+            assertThat(isStarted || isRefused).isFalse();
+            isRefused = true;
+            delayMillis = NANOSECONDS.toMillis(nowNanos - arrivalNanos);
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return isDisconnected;
+        }
+
+        @Override
+        public void onExecutionStarted() {
+            assertThat(isStarted || isRefused).isFalse();
+            isStarted = true;
+            delayMillis = NANOSECONDS.toMillis(nowNanos - arrivalNanos);
+        }
+    }
+
+    @Test
+    void absorbsBurstWithoutRefusals() {
+        List<Call> calls = runLoad(1, 40 * REQUESTS_PER_TURN);
+        runLoad(40, 0);
+
+        assertThat(calls).allMatch(call -> call.isStarted);
+    }
+
+    @Test
+    void keepsThroughputAndRefusesExcessOnArrivalUnderLastingOverload() {
+        runLoad(200, 2 * REQUESTS_PER_TURN);
+        refusalCount = 0;
+
+        List<Call> calls = runLoad(200, 2 * REQUESTS_PER_TURN);
+        runLoad(50, REQUESTS_PER_TURN / 2);
+
+        assertThat(calls).allMatch(call -> call.isRefused ? call.delayMillis == 0 : call.delayMillis <= 120);
+        assertThat(calls).filteredOn(call -> call.isStarted).hasSize(200 * REQUESTS_PER_TURN);
+        assertThat(refusalCount).isEqualTo(200 * REQUESTS_PER_TURN);
+        assertThat(runLoad(1, REQUESTS_PER_TURN / 2)).allMatch(call -> call.isStarted && call.delayMillis == 0);
+    }
+
+    @Test
+    void refusesAndDelaysOnlyTheKeyThatFloodsTheShard() {
+        var otherCalls = new ArrayList<Call>();
+
+        for (int turn = 0; turn < 300; turn++) {
+            IntStream.range(0, 3 * REQUESTS_PER_TURN).forEach(_ -> submitCall(new Request.Get(HOT_KEY, true)));
+            otherCalls.addAll(runLoad(1, 20));
+        }
+        runLoad(2, 0);
+
+        assertThat(refusalCount).isGreaterThan(100_000);
+        assertThat(otherCalls).allMatch(call -> call.isStarted && call.delayMillis <= 2 * TURN_MILLIS);
+    }
+
+    @Test
+    void refusesWaitingRequestsBeforeClientTimeoutWhileNothingCommits() {
+        Call call = submitCall(new Request.Get(HOT_KEY, true));
+
+        nowNanos += AdmissionController.MAX_DELAY_NANOS + 1;
+        controller.tick();
+
+        assertThat(call.isRefused).isTrue();
+        assertThat(scheduler.hasPendingWork()).isFalse();
+    }
+
+    @Test
+    void startsNoRequestWhoseClientDisconnectedWhileItWaited() {
+        submitCall(new Request.Get(HOT_KEY, true)).isDisconnected = true;
+        Request firstWrite = createLargeWrite();
+        submitCall(firstWrite);
+        Call secondWrite = submitCall(createLargeWrite());
+        runLoad(2, 0);
+
+        secondWrite.isDisconnected = true;
+        commitActions.removeFirst().run();
+
+        assertThat(startedRequests).containsExactly(firstWrite);
+        assertThat(refusalCount).isEqualTo(2);
+    }
+
+    @Test
+    void startsReleaseAtOnceButAfterEarlierRequestsForItsKey() {
+        var read = new Request.Get(HOT_KEY, true);
+        var release = new Request.Unlock(HOT_KEY, 1);
+
+        submitCall(new Request.Get(Key.of("other"), true));
+        submitCall(read);
+        submitCall(release);
+
+        assertThat(startedRequests).containsExactly(read, release);
+    }
+
+    @Test
+    void boundsBytesOfWaitingRequests() {
+        Request write = createLargeWrite();
+
+        IntStream.range(0, 10).forEach(_ -> submitCall(write));
+
+        assertThat(refusalCount).isEqualTo(10 - AdmissionController.MAX_WAITING_BYTES / Limits.MAX_BODY_BYTES);
+    }
+
+    private Request createLargeWrite() {
+        return new Request.Write(createKey(), new Update.Put(0, new byte[Limits.MAX_BODY_BYTES]), Condition.NONE);
+    }
+
+    private Key createKey() {
+        return Key.of("key-" + keyCount++);
+    }
+
+    private Call submitCall(Request request) {
+        var call = new Call();
+        controller.submitRequest(request, call);
+        return call;
+    }
+
+    private List<Call> runLoad(int turnCount, int arrivalsPerTurn) {
+        var calls = new ArrayList<Call>();
+        for (int turn = 0; turn < turnCount; turn++) {
+            IntStream.range(0, arrivalsPerTurn).forEach(_ -> calls.add(submitCall(new Request.Get(createKey(), true))));
+            nowNanos += MILLISECONDS.toNanos(TURN_MILLIS);
+            freeSlotCount = REQUESTS_PER_TURN;
+            controller.tick();
+            scheduler.runTasks();
+        }
+        return calls;
+    }
+
+    @Override
+    public void submitRequest(Request request, Consumer<Response> callback) {
+        freeSlotCount--;
+        startedRequests.add(request);
+        ((RequestCallback) callback).onExecutionStarted();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return freeSlotCount > 0;
+    }
+
+    @Override
+    public boolean isUrgent(Request request) {
+        return request instanceof Request.Unlock;
+    }
+
+    @Override
+    public boolean prefetchDocument(Request request, Runnable onLoaded) {
+        return false;
+    }
+
+    @Override
+    public void countEvent(StoreCounter counter) {
+        refusalCount++;
+    }
+
+    @Override
+    public void runAfterCommit(Key key, Runnable action) {
+        commitActions.add(action);
+    }
+
+    @Override
+    public void runAfterDelay(long delayNanos, Runnable action) {
+        action.run();
+    }
+
+    @Override
+    public void runLater(Runnable action) {
+        action.run();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return nowNanos;
+    }
+}
