@@ -122,4 +122,13 @@ public final class ByteReader {
                     "input is truncated: length=%d, remainingBytes=%d".formatted(length, limit - position));
         }
     }
+
+/** Reads a term, an index or a sequence number, whose limit leaves room for arithmetic. */
+    public long readCounter() {
+        long counter = readVarLong();
+        if (counter < 0 || counter >= 1L << 62) {
+            throw new MalformedDataException("counter must be in [0, 2^62): counter=" + counter);
+        }
+        return counter;
+    }
 }

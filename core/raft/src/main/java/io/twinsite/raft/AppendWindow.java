@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.PeerWindow;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

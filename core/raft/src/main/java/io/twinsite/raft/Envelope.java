@@ -32,7 +32,7 @@ record Envelope(int groupId, long historyId, long term, Message message) {
         int groupId = reader.readVarInt();
         settings.validateGroupId(groupId);
         long historyId = reader.readLong();
-        long term = LogPosition.readCounter(reader);
+        long term = reader.readCounter();
         return new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term));
     }
 }

@@ -8,8 +8,6 @@ import io.twinsite.model.MalformedDataException;
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
     static final LogPosition ZERO = new LogPosition(0, 0);
 
-    /** Bounds decoded terms and indexes, so that arithmetic on them cannot overflow. */
-    private static final long COUNTER_LIMIT = 1L << 62;
 
     @Override
     public int compareTo(LogPosition other) {
@@ -26,15 +24,8 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     }
 
     static LogPosition readFrom(ByteReader reader) {
-        return new LogPosition(readCounter(reader), readCounter(reader));
+        return new LogPosition(reader.readCounter(), reader.readCounter());
     }
 
-    /** Reads a term, an index or a sequence number. */
-    static long readCounter(ByteReader reader) {
-        long counter = reader.readVarLong();
-        if (counter < 0 || counter >= COUNTER_LIMIT) {
-            throw new MalformedDataException("counter must be in [0, 2^62): counter=" + counter);
-        }
-        return counter;
-    }
+
 }

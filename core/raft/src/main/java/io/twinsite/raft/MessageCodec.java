@@ -116,15 +116,15 @@ final class MessageCodec {
         int type = reader.readByte();
         return switch (type) {
             case APPEND -> readAppend(reader, term);
-            case APPEND_ACCEPTED -> new AppendAccepted(LogPosition.readCounter(reader), reader.readBoolean());
-            case APPEND_REJECTED -> new AppendRejected(LogPosition.readCounter(reader), LogPosition.readFrom(reader));
-            case COMMIT -> new Commit(LogPosition.readCounter(reader));
+            case APPEND_ACCEPTED -> new AppendAccepted(reader.readCounter(), reader.readBoolean());
+            case APPEND_REJECTED -> new AppendRejected(reader.readCounter(), LogPosition.readFrom(reader));
+            case COMMIT -> new Commit(reader.readCounter());
             case LEADER_QUERY -> new LeaderQuery();
             case NOT_LEADER -> new NotLeader(reader.readVarInt());
             case VOTE_REQUEST -> new VoteRequest(reader.readBoolean(), LogPosition.readFrom(reader));
             case VOTE_GRANTED -> new VoteGranted(reader.readBoolean());
-            case READ_PROBE -> new ReadProbe(LogPosition.readCounter(reader));
-            case READ_CONFIRMED -> new ReadConfirmed(LogPosition.readCounter(reader));
+            case READ_PROBE -> new ReadProbe(reader.readCounter());
+            case READ_CONFIRMED -> new ReadConfirmed(reader.readCounter());
             case REPORT_REQUEST -> new ReportRequest();
             case REPORT ->
                 new Report(
@@ -133,27 +133,27 @@ final class MessageCodec {
                         readDiskState(reader),
                         reader.readBoolean(),
                         reader.readBoolean());
-            case ADMISSION -> new Admission(LogPosition.readCounter(reader));
+            case ADMISSION -> new Admission(reader.readCounter());
             case SNAPSHOT_OFFER ->
                 new SnapshotOffer(
-                        LogPosition.readCounter(reader),
+                        reader.readCounter(),
                         LogPosition.readFrom(reader),
                         MembershipRecord.readFrom(reader));
             case SNAPSHOT_CHUNK ->
                 new SnapshotChunk(
-                        LogPosition.readCounter(reader),
-                        LogPosition.readCounter(reader),
+                        reader.readCounter(),
+                        reader.readCounter(),
                         reader.readBoolean(),
                         reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
-            case SNAPSHOT_ABORTED -> new SnapshotAborted(LogPosition.readCounter(reader));
+            case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);
         };
     }
 
     private static Message readSnapshotProgress(ByteReader reader) {
-        long snapshotId = LogPosition.readCounter(reader);
-        long counter = LogPosition.readCounter(reader);
+        long snapshotId = reader.readCounter();
+        long counter = reader.readCounter();
         return snapshotId == REQUESTED_SNAPSHOT_ID
                 ? new SnapshotRequest(counter)
                 : new SnapshotProgress(snapshotId, counter);
@@ -185,7 +185,7 @@ final class MessageCodec {
     }
 
     private static Append readAppend(ByteReader reader, long term) {
-        long commitIndex = LogPosition.readCounter(reader);
+        long commitIndex = reader.readCounter();
         LogPosition previous = LogPosition.readFrom(reader);
         int entryCount = reader.readCount();
         if (entryCount == 1) {
@@ -201,7 +201,7 @@ final class MessageCodec {
     }
 
     private static LogEntry readEntry(ByteReader reader, long minTerm, long maxTerm) {
-        var entry = new LogEntry(LogPosition.readCounter(reader), reader.readByte(), reader.readBytes());
+        var entry = new LogEntry(reader.readCounter(), reader.readByte(), reader.readBytes());
         validateEntry(entry, minTerm, maxTerm);
         return entry;
     }

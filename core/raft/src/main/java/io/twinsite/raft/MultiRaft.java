@@ -1,5 +1,8 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.GroupQueue;
+import io.twinsite.raft.flow.ApplyQueue;
+import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;

@@ -1,5 +1,9 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.CatchUpSweep;
+import io.twinsite.raft.flow.PeerWindow;
+import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.raft.link.ShardLink;
 import io.twinsite.model.ShardId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,7 +105,7 @@ final class Peer {
 
     void send(Envelope envelope) {
         if (isReachable) {
-            allLinks.get(envelope.groupId() % shardCount).addEnvelope(envelope);
+            envelope.writeTo(allLinks.get(envelope.groupId() % shardCount).getBodyWriter());
         } else {
             recordDroppedMessage();
         }
@@ -117,7 +121,7 @@ final class Peer {
 
     ShardLink openLink(int shardIndex) {
         while (allLinks.size() <= shardIndex) {
-            allLinks.add(new ShardLink(nodeId, allLinks.size(), shard));
+            allLinks.add(new ShardLink(nodeId, allLinks.size(), shard.settings.toLinkSettings(), shard));
         }
         return allLinks.get(shardIndex);
     }

@@ -50,8 +50,8 @@ record PersistentState(
         }
         return new PersistentState(
                 reader.readLong(),
-                LogPosition.readCounter(reader),
-                LogPosition.readCounter(reader),
+                reader.readCounter(),
+                reader.readCounter(),
                 reader.readBoolean(),
                 reader.readBoolean(),
                 MembershipHistory.readFrom(reader),

@@ -1,5 +1,10 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.GroupQueue;
+import io.twinsite.raft.flow.ApplyQueue;
+import io.twinsite.raft.flow.ReturnPacer;
+import io.twinsite.raft.flow.Budget;
+import io.twinsite.raft.link.LinkHost;
 import java.util.function.IntConsumer;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteWriter;
@@ -8,7 +13,7 @@ import io.twinsite.model.ShardId;
 import java.util.random.RandomGenerator;
 
 /** The services, budgets and time that all groups of a shard share. */
-final class RaftContext {
+final class RaftContext implements LinkHost {
 
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1_000;
@@ -29,9 +34,6 @@ final class RaftContext {
 
     final ApplyQueue applyQueue;
 
-    /** Holds each outgoing frame while the transport copies it. */
-    final ByteWriter frameWriter = new ByteWriter();
-
     final Budget cacheBytes;
     final Budget snapshotBytes;
     final Budget snapshotExports;
@@ -48,7 +50,7 @@ final class RaftContext {
     long repairCount;
 
     
-    private final NodeClock clock;
+    private final ByteWriter frameWriter = new ByteWriter(); private final NodeClock clock;
     private long lastTickMillis;
     private long nowMillis;
     private long replayEndMillis;
@@ -85,8 +87,13 @@ final class RaftContext {
         this.peers = new PeerTable(this, peerListener);
     }
 
-    /** Returns the time for which this shard has been running, not counting pauses. */
-    long getNowMillis() {
+    @Override public long getBootNonce() { return bootNonce; }
+
+@Override public ByteWriter getFrameWriter() { return frameWriter; }
+
+@Override public void sendFrame(int remoteNodeId, int remoteShardIndex, ByteWriter frame) { transport.send(remoteNodeId, remoteShardIndex, frame.getBuffer(), frame.getSize()); }
+
+@Override public long getNowMillis() {
         return nowMillis;
     }
 
@@ -119,7 +126,7 @@ final class RaftContext {
     }
 
     /** A shard that is replaying its log or declining returns keeps its leaderships, but takes more only if no other replica can. */
-    boolean acceptsLeadership() {
+    @Override public boolean acceptsLeadership() {
         return isLeadershipEligible() && nowMillis >= replayEndMillis && !returnPacer.isDeclining(nowMillis);
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.LeaderQuery;
 import io.twinsite.raft.Message.NotLeader;

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.link.LinkSettings;
 import io.twinsite.model.MalformedDataException;
 
 /**
@@ -55,9 +56,7 @@ public record RaftSettings(
                 snapshotBytesPerSecond);
     }
 
-    int getMaxFragmentBytes() {
-        return peerWindowBytes / FRAGMENTS_PER_WINDOW;
-    }
+LinkSettings toLinkSettings() { return new LinkSettings(getHeartbeatIntervalMillis(), electionTimeoutMillis, getSettleTimeMillis(), getStallTimeoutMillis(), peerWindowBytes / FRAGMENTS_PER_WINDOW); }
 
     /** Returns how far in the log store a group's catch-up may be ahead of the slowest one to the same peer. */
     long getMaxCatchUpLeadBytes() {

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.scheduler.WorkClass;
 import java.util.List;

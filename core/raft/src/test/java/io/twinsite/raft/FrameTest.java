@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.link.FrameHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

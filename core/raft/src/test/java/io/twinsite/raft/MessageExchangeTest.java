@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.scheduler.ShardScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.ReturnPacer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;

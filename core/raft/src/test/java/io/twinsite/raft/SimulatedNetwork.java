@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ShardId;
 import java.util.HashMap;

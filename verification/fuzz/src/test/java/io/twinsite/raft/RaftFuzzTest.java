@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.link.FragmentAssembler;
+import io.twinsite.raft.link.FrameHeader;
 import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;

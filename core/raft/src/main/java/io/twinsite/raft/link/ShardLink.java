@@ -1,20 +1,20 @@
-package io.twinsite.raft;
+package io.twinsite.raft.link;
 
 import io.twinsite.model.ByteWriter;
 
 /**
- * The frames to and from one shard of a {@link Peer}, and their failure detector. The remote shard is reachable while it
+ * The frames to and from one remote shard, and their failure detector. The remote shard is reachable while it
  * keeps echoing newer sequence numbers, which proves that both directions work.
  */
-final class ShardLink {
+public final class ShardLink {
     private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
 
-    final FragmentAssembler fragments = new FragmentAssembler();
+    public final FragmentAssembler fragments = new FragmentAssembler();
     private final int nodeId;
     private final int shardIndex;
-    private final RaftContext shard;
+    private final LinkSettings settings; private final LinkHost shard;
     private final InactivityTimeout silenceTimeout;
-    private ByteWriter envelopeWriter = new ByteWriter();
+    private ByteWriter bodyWriter = new ByteWriter();
     private long bootNonce;
     private long sentSequence;
     private long receivedSequence;
@@ -23,53 +23,52 @@ final class ShardLink {
     private boolean isReachable;
     private boolean isLeadershipEligible;
 
-    ShardLink(int nodeId, int shardIndex, RaftContext shard) {
+    public ShardLink(int nodeId, int shardIndex, LinkSettings settings, LinkHost shard) { this.settings = settings;
         this.nodeId = nodeId;
         this.shardIndex = shardIndex;
         this.shard = shard;
-        this.silenceTimeout = new InactivityTimeout(shard.settings);
+        this.silenceTimeout = new InactivityTimeout(settings);
     }
 
-    boolean isReachable() {
+    public boolean isReachable() {
         return isReachable;
     }
 
-    boolean isLeadershipEligible() {
+    public boolean isLeadershipEligible() {
         return isLeadershipEligible;
     }
 
-    long getBootNonce() {
+    public long getBootNonce() {
         return bootNonce;
     }
 
-    void addEnvelope(Envelope envelope) {
-        envelope.writeTo(envelopeWriter);
-    }
+/** Returns the writer to which the next frame's messages are appended. */
+public ByteWriter getBodyWriter() { return bodyWriter; }
 
     /** Tells the remote shard that it missed a message. */
-    void skipSequence() {
+    public void skipSequence() {
         sentSequence++;
     }
 
     /** Addresses another process; {@code nonce} is 0 if that is unknown. */
-    void resetLink(long nonce) {
+    public void resetLink(long nonce) {
         bootNonce = nonce;
         receivedSequence = 0;
         isReachable = false;
         nextHeartbeatMillis = 0;
         // Invariant: a reply reaches only the process that sent the request.
-        envelopeWriter.clear();
+        bodyWriter.clear();
         skipSequence();
     }
 
     /** Updates the link, and returns whether the frame directly follows the previous one. */
-    boolean receiveHeader(FrameHeader header) {
+    public boolean receiveHeader(FrameHeader header) {
         boolean isInOrder = header.sequence() == receivedSequence + 1;
         if (header.sequence() > receivedSequence) {
             receivedSequence = header.sequence();
             isLeadershipEligible = header.isLeadershipEligible();
         }
-        boolean isForThisBoot = header.receiverNonce() == shard.bootNonce;
+        boolean isForThisBoot = header.receiverNonce() == shard.getBootNonce();
         if (isForThisBoot && header.echoedSequence() > echoedSequence && header.echoedSequence() <= sentSequence) {
             onEcho(header.echoedSequence());
         } else if (isForThisBoot && header.fragmentOffset() > 0) {
@@ -79,42 +78,42 @@ final class ShardLink {
         return isInOrder;
     }
 
-    void onDisconnected() {
+    public void onDisconnected() {
         // Frames that are already queued must not make the link reachable again.
         echoedSequence = sentSequence;
         nextHeartbeatMillis = 0;
         isReachable = false;
     }
 
-    void checkTimeout() {
+    public void checkTimeout() {
         isReachable = isReachable && !silenceTimeout.checkExpired(shard.getNowMillis());
     }
 
-    void flush(boolean isHeartbeatEnabled) {
-        int envelopeBytes = envelopeWriter.getSize();
-        if (envelopeBytes == 0 && (!isHeartbeatEnabled || shard.getNowMillis() < nextHeartbeatMillis)) {
+    public void flush(boolean isHeartbeatEnabled) {
+        int bodyBytes = bodyWriter.getSize();
+        if (bodyBytes == 0 && (!isHeartbeatEnabled || shard.getNowMillis() < nextHeartbeatMillis)) {
             return;
         }
-        nextHeartbeatMillis = shard.getNowMillis() + shard.settings.getHeartbeatIntervalMillis();
-        int maxFragmentBytes = shard.settings.getMaxFragmentBytes();
+        nextHeartbeatMillis = shard.getNowMillis() + settings.heartbeatIntervalMillis();
+        int maxFragmentBytes = settings.maxFragmentBytes();
         int offset = 0;
         do {
-            sendFragment(offset, Math.min(maxFragmentBytes, envelopeBytes - offset));
+            sendFragment(offset, Math.min(maxFragmentBytes, bodyBytes - offset));
             offset += maxFragmentBytes;
-        } while (offset < envelopeBytes);
-        envelopeWriter.clear();
-        if (envelopeBytes > MAX_RETAINED_BUFFER_BYTES) {
-            envelopeWriter = new ByteWriter();
+        } while (offset < bodyBytes);
+        bodyWriter.clear();
+        if (bodyBytes > MAX_RETAINED_BUFFER_BYTES) {
+            bodyWriter = new ByteWriter();
         }
     }
 
     private void sendFragment(int offset, int length) {
         sentSequence++;
-        boolean isLastFragment = offset + length == envelopeWriter.getSize();
-        ByteWriter frame = shard.frameWriter;
+        boolean isLastFragment = offset + length == bodyWriter.getSize();
+        ByteWriter frame = shard.getFrameWriter();
         frame.clear();
         new FrameHeader(
-                        shard.bootNonce,
+                        shard.getBootNonce(),
                         bootNonce,
                         sentSequence,
                         receivedSequence,
@@ -122,8 +121,8 @@ final class ShardLink {
                         offset,
                         isLastFragment)
                 .writeTo(frame);
-        frame.writeRaw(envelopeWriter.getBuffer(), offset, length);
-        shard.transport.send(nodeId, shardIndex, frame.getBuffer(), frame.getSize());
+        frame.writeRaw(bodyWriter.getBuffer(), offset, length);
+        shard.sendFrame(nodeId, shardIndex, frame);
     }
 
     private void onEcho(long sequence) {

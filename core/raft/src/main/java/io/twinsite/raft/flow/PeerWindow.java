@@ -1,38 +1,38 @@
-package io.twinsite.raft;
+package io.twinsite.raft.flow;
 
 import java.util.ArrayDeque;
 
 /** Limits the unacknowledged bytes to one peer. Groups that find it full are resumed in FIFO order, so none starves. */
-final class PeerWindow {
+public final class PeerWindow {
     private final int capacityBytes;
     private final ArrayDeque<Runnable> waiters = new ArrayDeque<>();
     private long inflightBytes;
     private boolean isResumingWaiter;
 
-    PeerWindow(int capacityBytes) {
+    public PeerWindow(int capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 
     /** Returns the bytes that the caller may send without overtaking a waiting group. */
-    long getFreeBytes() {
+    public long getFreeBytes() {
         return waiters.isEmpty() || isResumingWaiter ? capacityBytes - inflightBytes : 0;
     }
 
-    void acquire(int byteCount) {
+    public void acquire(int byteCount) {
         inflightBytes += byteCount;
         // A resumed group gets one append, and then queues again.
         isResumingWaiter = false;
     }
 
-    void release(int byteCount) {
+    public void release(int byteCount) {
         inflightBytes -= byteCount;
     }
 
-    void addWaiter(Runnable waiter) {
+    public void addWaiter(Runnable waiter) {
         waiters.add(waiter);
     }
 
-    void resumeWaiters() {
+    public void resumeWaiters() {
         while (inflightBytes < capacityBytes && !waiters.isEmpty()) {
             isResumingWaiter = true;
             waiters.removeFirst().run();

@@ -1,10 +1,10 @@
-package io.twinsite.raft;
+package io.twinsite.raft.flow;
 
 /**
  * Keeps the groups that catch up on one peer close together in the log store, where their entries are interleaved. The
  * store is then read once and in order, and caches only a short range of it (journal/returning-node.md).
  */
-final class CatchUpSweep {
+public final class CatchUpSweep {
     private static final long NO_OFFSET = Long.MAX_VALUE;
 
     private final long maxLeadBytes;
@@ -15,22 +15,22 @@ final class CatchUpSweep {
     private long nextLowestOffset = NO_OFFSET;
     private long lastAdvanceMillis;
 
-    CatchUpSweep(long maxLeadBytes) {
+    public CatchUpSweep(long maxLeadBytes) {
         this.maxLeadBytes = maxLeadBytes;
     }
 
     /** Notes that a group needs the entry at {@code storeOffset}, and returns whether it may read that entry now. */
-    boolean requestOffset(long storeOffset) {
+    public boolean requestOffset(long storeOffset) {
         nextLowestOffset = Math.min(nextLowestOffset, storeOffset);
         return storeOffset - Math.min(lowestOffset, nextLowestOffset) <= maxLeadBytes;
     }
 
     /** Returns when the slowest group last advanced. The groups that wait for it have made progress at that time. */
-    long getLastAdvanceMillis() {
+    public long getLastAdvanceMillis() {
         return lastAdvanceMillis;
     }
 
-    void startTick(long nowMillis) {
+    public void startTick(long nowMillis) {
         if (nextLowestOffset > lowestOffset) {
             lastAdvanceMillis = nowMillis;
         }

@@ -1,23 +1,23 @@
-package io.twinsite.raft;
+package io.twinsite.raft.flow;
 
 /** A FIFO queue of distinct group IDs. It lets ticks and flushes skip the groups that have nothing to do. */
-final class GroupQueue {
+public final class GroupQueue {
     private final int[] groupIds;
     private final boolean[] isQueued;
     private int head;
     private int size;
 
-    GroupQueue(int groupIdLimit) {
+    public GroupQueue(int groupIdLimit) {
         groupIds = new int[groupIdLimit];
         isQueued = new boolean[groupIdLimit];
     }
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
     /** Returns false if the group is already queued. */
-    boolean add(int groupId) {
+    public boolean add(int groupId) {
         if (isQueued[groupId]) {
             return false;
         }
@@ -27,11 +27,11 @@ final class GroupQueue {
         return true;
     }
 
-    int getFirst() {
+    public int getFirst() {
         return groupIds[head];
     }
 
-    int removeFirst() {
+    public int removeFirst() {
         int groupId = groupIds[head];
         head = (head + 1) % groupIds.length;
         size--;

@@ -1,19 +1,19 @@
-package io.twinsite.raft;
+package io.twinsite.raft.link;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 
 /**
- * Starts every frame, and carries the state of the link between two nodes. The rest of the frame is a body of {@link
- * Envelope}s or a fragment of one. A frame with an empty body is a heartbeat.
+ * Starts every frame, and carries the state of the link between two nodes. The rest of the frame is a body of 
+ * messages or a fragment of one. A frame with an empty body is a heartbeat.
  *
  * @param senderNonce the sender's boot nonce
  * @param receiverNonce the boot nonce of the process that the body is for, or 0 if none is known
  * @param sequence increases by one per frame, so that the receiver notices a loss
  * @param echoedSequence the highest sequence received from that process
  */
-record FrameHeader(
+public record FrameHeader(
         long senderNonce,
         long receiverNonce,
         long sequence,
@@ -23,11 +23,11 @@ record FrameHeader(
         boolean isLastFragment) {
     private static final int FORMAT_VERSION = 2;
 
-    boolean hasWholeBody() {
+    public boolean hasWholeBody() {
         return fragmentOffset == 0 && isLastFragment;
     }
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         writer.writeByte(FORMAT_VERSION);
         writer.writeLong(senderNonce);
         writer.writeLong(receiverNonce);
@@ -38,7 +38,7 @@ record FrameHeader(
         writer.writeBoolean(isLastFragment);
     }
 
-    static FrameHeader readFrom(ByteReader reader) {
+    public static FrameHeader readFrom(ByteReader reader) {
         int version = reader.readByte();
         if (version != FORMAT_VERSION) {
             throw new MalformedDataException(
@@ -47,8 +47,8 @@ record FrameHeader(
         return new FrameHeader(
                 reader.readLong(),
                 reader.readLong(),
-                LogPosition.readCounter(reader),
-                LogPosition.readCounter(reader),
+                reader.readCounter(),
+                reader.readCounter(),
                 reader.readBoolean(),
                 reader.readVarInt(),
                 reader.readBoolean());

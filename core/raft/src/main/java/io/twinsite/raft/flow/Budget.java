@@ -1,24 +1,24 @@
-package io.twinsite.raft;
+package io.twinsite.raft.flow;
 
 /** A quantity that the groups of a shard share. One use may overdraw it, so that no item is too large to pass. */
-final class Budget {
+public final class Budget {
     private final long capacity;
     private long available;
 
-    Budget(long capacity) {
+    public Budget(long capacity) {
         this.capacity = capacity;
         this.available = capacity;
     }
 
-    boolean isAvailable() {
+    public boolean isAvailable() {
         return available > 0;
     }
 
-    void acquire(long amount) {
+    public void acquire(long amount) {
         available -= amount;
     }
 
-    void release(long amount) {
+    public void release(long amount) {
         available = Math.min(capacity, available + amount);
     }
 }

@@ -1,4 +1,4 @@
-package io.twinsite.raft;
+package io.twinsite.raft.link;
 
 /**
  * Decides when a peer's silence means failure. A peer that is suspected and answers soon after was only slow, so its
@@ -8,13 +8,13 @@ package io.twinsite.raft;
 final class InactivityTimeout {
     private static final int MAX_MULTIPLIER = 8;
 
-    private final RaftSettings settings;
+    private final LinkSettings settings;
     private int multiplier = 1;
     private long lastContactMillis;
     private long lastDelayMillis;
     private boolean hasExpired;
 
-    InactivityTimeout(RaftSettings settings) {
+    InactivityTimeout(LinkSettings settings) {
         this.settings = settings;
     }
 
@@ -26,12 +26,12 @@ final class InactivityTimeout {
 
     void recordContact(long nowMillis) {
         long silenceMillis = nowMillis - lastContactMillis;
-        if (hasExpired && silenceMillis < getTimeoutMillis() + settings.getSettleTimeMillis()) {
+        if (hasExpired && silenceMillis < getTimeoutMillis() + settings.falseSuspicionMillis()) {
             multiplier = Math.min(2 * multiplier, MAX_MULTIPLIER);
         }
-        if (silenceMillis >= settings.electionTimeoutMillis()) {
+        if (silenceMillis >= settings.timeoutMillis()) {
             lastDelayMillis = nowMillis;
-        } else if (nowMillis - lastDelayMillis >= settings.getStallTimeoutMillis()) {
+        } else if (nowMillis - lastDelayMillis >= settings.timeoutResetMillis()) {
             multiplier = 1;
         }
         hasExpired = false;
@@ -39,6 +39,6 @@ final class InactivityTimeout {
     }
 
     private long getTimeoutMillis() {
-        return (long) settings.electionTimeoutMillis() * multiplier;
+        return (long) settings.timeoutMillis() * multiplier;
     }
 }

@@ -1,4 +1,4 @@
-package io.twinsite.raft;
+package io.twinsite.raft.link;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Joins the fragments of one peer's large frame bodies. Without fragments, a large entry on a slow link would look like
  * silence. A body with a lost or reordered fragment is dropped, like a lost frame.
  */
-final class FragmentAssembler {
+public final class FragmentAssembler {
     private static final int MAX_BODY_BYTES = 512 << 20;
 
     private @Nullable List<byte[]> body;
@@ -19,7 +19,7 @@ final class FragmentAssembler {
     private long expectedSequence;
 
     /** Returns the body that {@code fragment} completes, or an empty one. */
-    ByteReader assembleBody(FrameHeader header, ByteReader fragment) {
+    public ByteReader assembleBody(FrameHeader header, ByteReader fragment) {
         if (header.hasWholeBody()) {
             if (header.sequence() >= expectedSequence || header.senderNonce() != senderNonce) {
                 body = null;
@@ -44,7 +44,7 @@ final class FragmentAssembler {
                 return joinFragments(partialBody);
             }
         }
-        return new ByteReader(Replica.NO_PAYLOAD);
+        return new ByteReader(new byte[0]);
     }
 
     private static ByteReader joinFragments(List<byte[]> fragments) {
