@@ -1,6 +1,5 @@
 package io.twinsite.server;
 
-import java.util.concurrent.Executor;
 import io.netty.channel.EventLoop;
 import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
@@ -36,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -154,7 +154,9 @@ final class NodeServer {
                 shardIndex,
                 shardSettings,
                 new ShardEnvironment(
-                        clock, random, executor,
+                        clock,
+                        random,
+                        executor,
                         storage.getWal().getLog(),
                         storage.getEngine(),
                         storage.getSalvage(),

@@ -123,7 +123,7 @@ public final class ByteReader {
         }
     }
 
-/** Reads a term, an index or a sequence number, whose limit leaves room for arithmetic. */
+    /** Reads a term, an index or a sequence number, whose limit leaves room for arithmetic. */
     public long readCounter() {
         long counter = readVarLong();
         if (counter < 0 || counter >= 1L << 62) {

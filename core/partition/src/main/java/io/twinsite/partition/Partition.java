@@ -59,10 +59,13 @@ public final class Partition implements StateMachine {
 
     /** Returns false if {@link #submit} would now refuse a request that releases no lock, without reading its document. */
     public boolean isAcceptingRequests() {
-        return isServing() && !requireLeader().getState().isRequestLimitReached(); }
+        return isServing() && !requireLeader().getState().isRequestLimitReached();
+    }
 
     /** Returns whether {@code request} carries the token of its document's lock. */
-    public boolean isReleaseByHolder(Request request) { return leader != null && leader.getLocks().isReleaseByHolder(request); }
+    public boolean isReleaseByHolder(Request request) {
+        return leader != null && leader.getLocks().isReleaseByHolder(request);
+    }
 
     /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */
     public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {

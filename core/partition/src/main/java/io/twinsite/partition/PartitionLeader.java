@@ -1,6 +1,5 @@
 package io.twinsite.partition;
 
-import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.ErrorCode;
@@ -31,6 +30,7 @@ import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.MutationResolver;
 import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.replication.TombstonePurger;
+import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.shard.StoreSettings;
@@ -53,9 +53,12 @@ final class PartitionLeader {
     private static final Response.Failure REBUILDING = new Response.Failure(
             ErrorCode.OVERLOADED, "the partition is being rebuilt from the other site; retry later");
 
-    private static final Response.Failure TOO_MANY_REQUESTS = new Response.Failure(ErrorCode.OVERLOADED, "too many requests for the partition are in progress: active_requests=%1$d, limit=%1$d".formatted(AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION));
+    private static final Response.Failure TOO_MANY_REQUESTS = new Response.Failure(
+            ErrorCode.OVERLOADED,
+            "too many requests for the partition are in progress: active_requests=%1$d, limit=%1$d"
+                    .formatted(AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION));
 
-private final ShardContext context;
+    private final ShardContext context;
     private final LeaderState state;
     private final Replies replies;
     private final LockManager locks;

@@ -216,9 +216,14 @@ final class FollowerProgress {
     }
 
     /** Continues the reads that waited for a time slice. */
-void resumeReading() { if (peer.isReachable()) { continueVerification(); sendPending(); } }
+    void resumeReading() {
+        if (peer.isReachable()) {
+            continueVerification();
+            sendPending();
+        }
+    }
 
-void sendPending() {
+    void sendPending() {
         if (!peer.isReachable() || state == State.CLOSED) {
             return;
         }

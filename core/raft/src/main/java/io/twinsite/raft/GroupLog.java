@@ -1,7 +1,7 @@
 package io.twinsite.raft;
 
-import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,8 @@ final class GroupLog {
     private long lostIndex;
     private long unreadableIndex;
     private long truncationCount;
-    private boolean hasUnwatchedEntries; private boolean isWaitingForSlice;
+    private boolean hasUnwatchedEntries;
+    private boolean isWaitingForSlice;
 
     // Invariant: the entries in (evictedIndex, lastIndex] are cached, and evictedIndex <= durableIndex.
     private @Nullable LogEntry[] cache = new LogEntry[MIN_CACHE_CAPACITY];
@@ -50,8 +51,6 @@ final class GroupLog {
     static int getChargedBytes(LogEntry entry) {
         return entry.payload().length + ENTRY_OVERHEAD_BYTES;
     }
-
-
 
     long getBaseIndex() {
         return baseIndex;

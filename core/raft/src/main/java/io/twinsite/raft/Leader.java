@@ -1,8 +1,8 @@
 package io.twinsite.raft;
 
-import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.NotLeader;
 import io.twinsite.raft.Message.ReadProbe;
+import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,9 +149,16 @@ final class Leader {
         if (reads.needsRound()) {
             startReadRound();
         }
-        for (FollowerProgress follower : followers.getAll()) { follower.sendPending(); } }
+        for (FollowerProgress follower : followers.getAll()) {
+            follower.sendPending();
+        }
+    }
 
-void resumeReading() { for (FollowerProgress follower : followers.getAll()) { follower.resumeReading(); } }
+    void resumeReading() {
+        for (FollowerProgress follower : followers.getAll()) {
+            follower.resumeReading();
+        }
+    }
 
     void stepDown(int successorId) {
         for (FollowerProgress follower : followers.getAll()) {

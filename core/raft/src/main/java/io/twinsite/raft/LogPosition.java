@@ -2,12 +2,10 @@ package io.twinsite.raft;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.MalformedDataException;
 
 /** Identifies a log entry. The natural order is Raft's "more up to date" relation. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
     static final LogPosition ZERO = new LogPosition(0, 0);
-
 
     @Override
     public int compareTo(LogPosition other) {
@@ -26,6 +24,4 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     static LogPosition readFrom(ByteReader reader) {
         return new LogPosition(reader.readCounter(), reader.readCounter());
     }
-
-
 }

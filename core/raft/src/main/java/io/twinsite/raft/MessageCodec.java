@@ -136,15 +136,9 @@ final class MessageCodec {
             case ADMISSION -> new Admission(reader.readCounter());
             case SNAPSHOT_OFFER ->
                 new SnapshotOffer(
-                        reader.readCounter(),
-                        LogPosition.readFrom(reader),
-                        MembershipRecord.readFrom(reader));
+                        reader.readCounter(), LogPosition.readFrom(reader), MembershipRecord.readFrom(reader));
             case SNAPSHOT_CHUNK ->
-                new SnapshotChunk(
-                        reader.readCounter(),
-                        reader.readCounter(),
-                        reader.readBoolean(),
-                        reader.readBytes());
+                new SnapshotChunk(reader.readCounter(), reader.readCounter(), reader.readBoolean(), reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
             case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);

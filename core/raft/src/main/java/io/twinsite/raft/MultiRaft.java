@@ -1,13 +1,13 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.flow.GroupQueue;
-import io.twinsite.raft.flow.ApplyQueue;
-import io.twinsite.raft.link.FrameHeader;
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
+import io.twinsite.raft.flow.ApplyQueue;
+import io.twinsite.raft.flow.GroupQueue;
+import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -43,7 +43,8 @@ public final class MultiRaft {
             int nodeId,
             ShardId shardId,
             RaftSettings settings,
-            NodeClock clock, ShardScheduler scheduler,
+            NodeClock clock,
+            ShardScheduler scheduler,
             RandomGenerator random,
             RaftLogStore logStore,
             RaftTransport transport,
@@ -51,7 +52,18 @@ public final class MultiRaft {
         validateNodeId(nodeId);
         groupsById = new RaftGroup[settings.groupIdLimit()];
         activeGroups = new GroupQueue(settings.groupIdLimit());
-        shard = new RaftContext(nodeId, shardId, settings, clock, scheduler, random, logStore, transport, host, this::onPeerEvent, groupId -> openGroup(groupId).resumeReading());
+        shard = new RaftContext(
+                nodeId,
+                shardId,
+                settings,
+                clock,
+                scheduler,
+                random,
+                logStore,
+                transport,
+                host,
+                this::onPeerEvent,
+                groupId -> openGroup(groupId).resumeReading());
     }
 
     /** Opens every group in the log store, whose contents must be durable. Call once, before any other method. */

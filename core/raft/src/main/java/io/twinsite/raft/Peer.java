@@ -1,10 +1,10 @@
 package io.twinsite.raft;
 
+import io.twinsite.model.ShardId;
 import io.twinsite.raft.flow.CatchUpSweep;
 import io.twinsite.raft.flow.PeerWindow;
 import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.raft.link.ShardLink;
-import io.twinsite.model.ShardId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.flow.GroupQueue;
-import io.twinsite.raft.flow.ApplyQueue;
-import io.twinsite.raft.flow.ReturnPacer;
-import io.twinsite.raft.flow.Budget;
-import io.twinsite.raft.link.LinkHost;
-import java.util.function.IntConsumer;
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
+import io.twinsite.raft.flow.ApplyQueue;
+import io.twinsite.raft.flow.Budget;
+import io.twinsite.raft.flow.GroupQueue;
+import io.twinsite.raft.flow.ReturnPacer;
+import io.twinsite.raft.link.LinkHost;
+import io.twinsite.scheduler.ShardScheduler;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** The services, budgets and time that all groups of a shard share. */
@@ -46,32 +46,37 @@ final class RaftContext implements LinkHost {
     /** Continues a group whose read had to wait for a time slice. */
     final IntConsumer readResumer;
 
-
     long repairCount;
 
-    
-    private final ByteWriter frameWriter = new ByteWriter(); private final NodeClock clock;
+    private final ByteWriter frameWriter = new ByteWriter();
+    private final NodeClock clock;
     private long lastTickMillis;
     private long nowMillis;
     private long replayEndMillis;
     private long lastSnapshotId;
-    
+
     private boolean isEligibleByHost = true;
 
     RaftContext(
             int nodeId,
             ShardId shardId,
             RaftSettings settings,
-            NodeClock clock, ShardScheduler scheduler, RandomGenerator random,
+            NodeClock clock,
+            ShardScheduler scheduler,
+            RandomGenerator random,
             RaftLogStore logStore,
             RaftTransport transport,
             RaftHost host,
-            Peer.Listener peerListener, IntConsumer readResumer) {
+            Peer.Listener peerListener,
+            IntConsumer readResumer) {
         this.nodeId = nodeId;
         this.shardId = shardId;
         this.bootNonce = random.nextLong(1, Long.MAX_VALUE);
         this.settings = settings;
-        this.clock = clock; this.scheduler = scheduler; this.readResumer = readResumer; this.returnPacer = new ReturnPacer(scheduler);
+        this.clock = clock;
+        this.scheduler = scheduler;
+        this.readResumer = readResumer;
+        this.returnPacer = new ReturnPacer(scheduler);
         this.random = random;
         this.logStore = logStore;
         this.transport = transport;
@@ -87,13 +92,23 @@ final class RaftContext implements LinkHost {
         this.peers = new PeerTable(this, peerListener);
     }
 
-    @Override public long getBootNonce() { return bootNonce; }
+    @Override
+    public long getBootNonce() {
+        return bootNonce;
+    }
 
-@Override public ByteWriter getFrameWriter() { return frameWriter; }
+    @Override
+    public ByteWriter getFrameWriter() {
+        return frameWriter;
+    }
 
-@Override public void sendFrame(int remoteNodeId, int remoteShardIndex, ByteWriter frame) { transport.send(remoteNodeId, remoteShardIndex, frame.getBuffer(), frame.getSize()); }
+    @Override
+    public void sendFrame(int remoteNodeId, int remoteShardIndex, ByteWriter frame) {
+        transport.send(remoteNodeId, remoteShardIndex, frame.getBuffer(), frame.getSize());
+    }
 
-@Override public long getNowMillis() {
+    @Override
+    public long getNowMillis() {
         return nowMillis;
     }
 
@@ -111,8 +126,6 @@ final class RaftContext implements LinkHost {
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
 
-
-
     long createSnapshotId() {
         return ++lastSnapshotId;
     }
@@ -126,7 +139,8 @@ final class RaftContext implements LinkHost {
     }
 
     /** A shard that is replaying its log or declining returns keeps its leaderships, but takes more only if no other replica can. */
-    @Override public boolean acceptsLeadership() {
+    @Override
+    public boolean acceptsLeadership() {
         return isLeadershipEligible() && nowMillis >= replayEndMillis && !returnPacer.isDeclining(nowMillis);
     }
 

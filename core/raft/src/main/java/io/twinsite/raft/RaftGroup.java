@@ -1,13 +1,13 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.flow.ApplyQueue;
-import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.LeaderQuery;
 import io.twinsite.raft.Message.NotLeader;
 import io.twinsite.raft.Message.Report;
 import io.twinsite.raft.Message.ReportRequest;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
+import io.twinsite.raft.flow.ApplyQueue;
+import io.twinsite.scheduler.WorkClass;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.link.LinkSettings;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.raft.link.LinkSettings;
 
 /**
  * The limits and timeouts of one shard.
@@ -56,7 +56,14 @@ public record RaftSettings(
                 snapshotBytesPerSecond);
     }
 
-LinkSettings toLinkSettings() { return new LinkSettings(getHeartbeatIntervalMillis(), electionTimeoutMillis, getSettleTimeMillis(), getStallTimeoutMillis(), peerWindowBytes / FRAGMENTS_PER_WINDOW); }
+    LinkSettings toLinkSettings() {
+        return new LinkSettings(
+                getHeartbeatIntervalMillis(),
+                electionTimeoutMillis,
+                getSettleTimeMillis(),
+                getStallTimeoutMillis(),
+                peerWindowBytes / FRAGMENTS_PER_WINDOW);
+    }
 
     /** Returns how far in the log store a group's catch-up may be ahead of the slowest one to the same peer. */
     long getMaxCatchUpLeadBytes() {

@@ -1,8 +1,8 @@
 package io.twinsite.raft;
 
 import io.twinsite.raft.flow.ApplyQueue;
-import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +170,18 @@ final class Replica {
 
     /** Returns the next chunk of {@code export}, which is empty if the export met damage. */
     byte @Nullable [] readChunk(SnapshotExport export, int targetBytes) {
-        WorkQueue queue = shard.scheduler.getQueue(WorkClass.CATCH_UP); queue.beginWork(); try { byte[] chunk = export.readChunk(targetBytes); queue.consumeBudget(chunk == null ? 0 : chunk.length); return chunk; } catch (RuntimeException failure) { confineFailure(failure); return NO_PAYLOAD; } finally { queue.endWork(); }
+        WorkQueue queue = shard.scheduler.getQueue(WorkClass.CATCH_UP);
+        queue.beginWork();
+        try {
+            byte[] chunk = export.readChunk(targetBytes);
+            queue.consumeBudget(chunk == null ? 0 : chunk.length);
+            return chunk;
+        } catch (RuntimeException failure) {
+            confineFailure(failure);
+            return NO_PAYLOAD;
+        } finally {
+            queue.endWork();
+        }
     }
 
     /** Empties the state machine and applies the log again, if {@code isStillNeeded} once that intent is durable. */

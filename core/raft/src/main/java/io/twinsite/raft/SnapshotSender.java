@@ -1,9 +1,9 @@
 package io.twinsite.raft;
 
-import io.twinsite.scheduler.WorkClass;
 import io.twinsite.raft.Message.SnapshotChunk;
 import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
+import io.twinsite.scheduler.WorkClass;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one snapshot to one follower, a chunk at a time, within the shard's rate limit. */
@@ -62,7 +62,11 @@ final class SnapshotSender {
             if (shard.getNowMillis() >= retryMillis) {
                 transmitMessage(unacknowledgedMessage);
             }
-        } else if (!isExhausted && !hasExportFailed && shard.snapshotBytes.isAvailable() && replica.log.requestSlice(WorkClass.CATCH_UP) && !isAwaitingLoad()) {
+        } else if (!isExhausted
+                && !hasExportFailed
+                && shard.snapshotBytes.isAvailable()
+                && replica.log.requestSlice(WorkClass.CATCH_UP)
+                && !isAwaitingLoad()) {
             byte[] chunk = replica.readChunk(source, shard.settings.snapshotChunkBytes());
             if (chunk != null && chunk.length == 0) {
                 hasExportFailed = true;

@@ -1,6 +1,5 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.link.FrameHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
+import io.twinsite.raft.link.FrameHeader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

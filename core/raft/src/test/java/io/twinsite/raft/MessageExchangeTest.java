@@ -1,7 +1,5 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.link.FrameHeader;
-import io.twinsite.scheduler.ShardScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteReader;
@@ -13,6 +11,8 @@ import io.twinsite.raft.Message.NotLeader;
 import io.twinsite.raft.Message.Report;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
+import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,9 @@ class MessageExchangeTest {
             1,
             ShardId.SINGLE,
             SETTINGS,
-            cluster.loop, new ShardScheduler(cluster.loop::getMonotonicNanos), cluster.random,
+            cluster.loop,
+            new ShardScheduler(cluster.loop::getMonotonicNanos),
+            cluster.random,
             logStore,
             (nodeId, _, buffer, length) -> recordFrame(nodeId, buffer, length),
             new SimulatedNode(1, cluster));

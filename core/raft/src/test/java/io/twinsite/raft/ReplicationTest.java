@@ -1,12 +1,12 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.flow.ApplyQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.raft.GroupStatus.FollowerStatus;
 import io.twinsite.raft.Message.Commit;
+import io.twinsite.raft.flow.ApplyQueue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.flow.ReturnPacer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.raft.flow.ReturnPacer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +44,11 @@ class ReturnPacerTest {
         for (int step = 0; step < 1_000 && countLedGroups() < RETURNING_GROUP_COUNT; step++) {
             // Node 1 leads group 0, and node 2 follows it.
             IntStream.range(0, entriesPerStep).forEach(_ -> cluster.tryProposeValue(0));
-            if (entriesPerStep > 0) { cluster.nodes.forEach(node -> node.serveClients(node.nodeId == RETURNING_NODE_ID ? pauseMillisPerStep : 1)); } if (pauseMillisPerStep > 0) {
+            if (entriesPerStep > 0) {
+                cluster.nodes.forEach(
+                        node -> node.serveClients(node.nodeId == RETURNING_NODE_ID ? pauseMillisPerStep : 1));
+            }
+            if (pauseMillisPerStep > 0) {
                 cluster.getNode(RETURNING_NODE_ID).pauseProcess(pauseMillisPerStep);
             }
             cluster.loop.advanceTime(STEP_MILLIS);

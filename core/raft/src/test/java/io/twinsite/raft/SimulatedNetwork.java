@@ -1,8 +1,8 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ShardId;
+import io.twinsite.raft.link.FrameHeader;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package io.twinsite.raft;
 
-import java.util.concurrent.TimeUnit;
-import io.twinsite.scheduler.WorkClass;
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ShardId;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** One process with its disk. Inputs queue up while it is paused, and a crash discards them. */
 final class SimulatedNode implements RaftHost {
@@ -32,7 +32,10 @@ final class SimulatedNode implements RaftHost {
     private int crashCount;
     private long resumeMillis;
     private boolean isSyncing;
-    private boolean isFlushScheduled; private ShardScheduler scheduler; private long turnMillis; private long minTurnMillis;
+    private boolean isFlushScheduled;
+    private ShardScheduler scheduler;
+    private long turnMillis;
+    private long minTurnMillis;
 
     SimulatedNode(int nodeId, SimulatedCluster cluster) {
         this.nodeId = nodeId;
@@ -44,11 +47,14 @@ final class SimulatedNode implements RaftHost {
     }
 
     void startProcess() {
-        scheduler = new ShardScheduler(cluster.loop::getMonotonicNanos); raft = new MultiRaft(
+        scheduler = new ShardScheduler(cluster.loop::getMonotonicNanos);
+        raft = new MultiRaft(
                 nodeId,
                 ShardId.SINGLE,
                 cluster.settings,
-                cluster.loop, scheduler, cluster.random,
+                cluster.loop,
+                scheduler,
+                cluster.random,
                 disk.logStore(),
                 (receiverId, _, buffer, length) ->
                         cluster.network.sendFrame(nodeId, receiverId, Arrays.copyOf(buffer, length)),
@@ -80,10 +86,14 @@ final class SimulatedNode implements RaftHost {
         }
     }
 
-    void serveClients(long newMinTurnMillis) { minTurnMillis = newMinTurnMillis; scheduler.getQueue(WorkClass.CLIENT).runWork(() -> {}); }
+    void serveClients(long newMinTurnMillis) {
+        minTurnMillis = newMinTurnMillis;
+        scheduler.getQueue(WorkClass.CLIENT).runWork(() -> {});
+    }
 
-/** The scheduler sees the pause as one long turn. */
-void pauseProcess(long durationMillis) { turnMillis = durationMillis;
+    /** The scheduler sees the pause as one long turn. */
+    void pauseProcess(long durationMillis) {
+        turnMillis = durationMillis;
         resumeMillis = cluster.loop.getNowMillis() + durationMillis;
     }
 
@@ -215,7 +225,13 @@ void pauseProcess(long durationMillis) { turnMillis = durationMillis;
 
     private void endTurn() {
         isFlushScheduled = false;
-        scheduler.runTasks(); raft.flush(); scheduler.recordTurn(TimeUnit.MILLISECONDS.toNanos(turnMillis)); turnMillis = minTurnMillis; if (scheduler.hasPendingWork()) { scheduleTurn(1, () -> {}); }
+        scheduler.runTasks();
+        raft.flush();
+        scheduler.recordTurn(TimeUnit.MILLISECONDS.toNanos(turnMillis));
+        turnMillis = minTurnMillis;
+        if (scheduler.hasPendingWork()) {
+            scheduleTurn(1, () -> {});
+        }
         if (!isSyncing && disk.logStore().needsSync()) {
             isSyncing = true;
             long batchNumber = disk.logStore().getSubmittedBatch();

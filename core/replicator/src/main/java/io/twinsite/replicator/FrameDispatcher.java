@@ -1,8 +1,5 @@
 package io.twinsite.replicator;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
@@ -13,8 +10,11 @@ import io.twinsite.replicator.wire.FrameHeader;
 import io.twinsite.replicator.wire.Message;
 import io.twinsite.replicator.wire.PayloadDecoder;
 import io.twinsite.replicator.wire.SectionCompressor;
+import io.twinsite.scheduler.WorkQueue;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -60,12 +60,18 @@ final class FrameDispatcher {
     private final ArrayDeque<LinkQueue> activeQueues = new ArrayDeque<>();
 
     FrameDispatcher(
-            Site remoteSite, int partitionCount, SectionCompressor compressor, Sender sender, Receiver receiver, WorkQueue workQueue) {
+            Site remoteSite,
+            int partitionCount,
+            SectionCompressor compressor,
+            Sender sender,
+            Receiver receiver,
+            WorkQueue workQueue) {
         this.remoteSite = remoteSite;
         this.partitionCount = partitionCount;
         this.compressor = compressor;
         this.sender = sender;
-        this.receiver = receiver; this.workQueue = workQueue;
+        this.receiver = receiver;
+        this.workQueue = workQueue;
     }
 
     void enqueueFrame(Link link, byte[] buffer, int offset, int length) {
@@ -140,7 +146,8 @@ final class FrameDispatcher {
     }
 
     private void startLoads(LinkQueue queue) {
-        while (!queue.unloadedFrames.isEmpty() && (queue.frames.isEmpty() || pendingLoadCount.get() < MAX_PENDING_LOADS)) {
+        while (!queue.unloadedFrames.isEmpty()
+                && (queue.frames.isEmpty() || pendingLoadCount.get() < MAX_PENDING_LOADS)) {
             Frame frame = queue.unloadedFrames.removeFirst();
             queue.frames.add(frame);
             int loadCount = receiver.prefetchMetadata(frame.messages(), () -> addLoads(frame, -1));
@@ -154,7 +161,8 @@ final class FrameDispatcher {
     }
 
     /** Delivers the next message of the first frame, and returns whether the frame is finished. */
-    private boolean dispatchNextMessage(LinkQueue queue, long nowNanos) { Frame frame = queue.frames.getFirst();
+    private boolean dispatchNextMessage(LinkQueue queue, long nowNanos) {
+        Frame frame = queue.frames.getFirst();
         if ((queue.deliveredCount == 0 && !tryAcceptFrame(frame))
                 || queue.deliveredCount == frame.messages().size()) {
             return true;
@@ -190,7 +198,8 @@ final class FrameDispatcher {
 
     /** Makes the messages of a reassembled payload the next ones of the first frame, which waits for their documents. */
     private void insertMessages(LinkQueue queue, List<Message> messages) {
-        if (!messages.isEmpty()) { Frame frame = queue.frames.getFirst();
+        if (!messages.isEmpty()) {
+            Frame frame = queue.frames.getFirst();
             frame.messages().addAll(queue.deliveredCount, messages);
             addLoads(frame, receiver.prefetchMetadata(messages, () -> addLoads(frame, -1)));
         }

@@ -1,7 +1,5 @@
 package io.twinsite.replicator;
 
-import io.twinsite.scheduler.WorkClass;
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -18,6 +16,8 @@ import io.twinsite.replicator.receiver.InboundPacer;
 import io.twinsite.replicator.receiver.Receiver;
 import io.twinsite.replicator.sender.Sender;
 import io.twinsite.replicator.wire.SectionCompressor;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
@@ -56,18 +56,26 @@ public final class Replicator implements AutoCloseable {
             Site localSite,
             int partitionCount,
             ReplicatorSettings settings,
-            NodeClock clock, ShardScheduler scheduler,
+            NodeClock clock,
+            ShardScheduler scheduler,
             RandomGenerator random,
             LinkTransport transport,
             IntUnaryOperator remoteLeaders) {
         this.frameIntervalNanos = settings.frameInterval().toNanos();
         this.acknowledgementIntervalNanos = settings.acknowledgementInterval().toNanos();
         this.clock = clock;
-        this.transport = transport; this.pacer = new InboundPacer(scheduler);
+        this.transport = transport;
+        this.pacer = new InboundPacer(scheduler);
         this.links = new LinkTable(localSite, random.nextInt(), clock);
         this.sender = new Sender(localSite, partitionCount, settings, clock, random, links, remoteLeaders);
         this.receiver = new Receiver(localSite.getPeer(), partitionCount, compressor, pacer);
-        this.dispatcher = new FrameDispatcher(localSite.getPeer(), partitionCount, compressor, sender, receiver, scheduler.getQueue(WorkClass.INBOUND_STREAM));
+        this.dispatcher = new FrameDispatcher(
+                localSite.getPeer(),
+                partitionCount,
+                compressor,
+                sender,
+                receiver,
+                scheduler.getQueue(WorkClass.INBOUND_STREAM));
     }
 
     /** Starts both streams of a partition whose leadership this node has acquired. */
@@ -85,7 +93,6 @@ public final class Replicator implements AutoCloseable {
     /** Reports that the partition's {@link ChangeSource#getLastSequence} has advanced. */
     public void onMutationsCommitted(int partition) {
         localWriteCount += sender.scheduleMutations(partition);
-        
     }
 
     /** Sends again everything that the partition's log still holds. */

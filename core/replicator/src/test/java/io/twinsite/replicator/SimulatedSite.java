@@ -1,13 +1,13 @@
 package io.twinsite.replicator;
 
-import io.twinsite.scheduler.WorkClass;
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorStatus;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +22,8 @@ final class SimulatedSite implements NodeClock {
 
     private final SimulatedSites sites;
     private final Site site;
-    private final int[] leaders; private final List<ShardScheduler> schedulers = new ArrayList<>();
+    private final int[] leaders;
+    private final List<ShardScheduler> schedulers = new ArrayList<>();
 
     SimulatedSite(SimulatedSites sites, Site site, int nodeCount, int partitionCount) {
         this.sites = sites;
@@ -30,7 +31,8 @@ final class SimulatedSite implements NodeClock {
         this.outgoingPath = new SimulatedPath(sites.random);
         this.leaders = new int[partitionCount];
         for (int node = 1; node <= nodeCount; node++) {
-            schedulers.add(new ShardScheduler(this::getMonotonicNanos)); replicators.add(createReplicator(node));
+            schedulers.add(new ShardScheduler(this::getMonotonicNanos));
+            replicators.add(createReplicator(node));
         }
         for (int partition = 0; partition < partitionCount; partition++) {
             stores.add(new SlowStore(site, this));
@@ -84,21 +86,30 @@ final class SimulatedSite implements NodeClock {
 
     void commitAndTick() {
         for (int partition = 0; partition < leaders.length; partition++) {
-            if (stores.get(partition).commitChanges()) { schedulers.get(leaders[partition] - 1).getQueue(WorkClass.CLIENT).runWork(() -> {});
+            if (stores.get(partition).commitChanges()) {
+                schedulers
+                        .get(leaders[partition] - 1)
+                        .getQueue(WorkClass.CLIENT)
+                        .runWork(() -> {});
                 replicators.get(leaders[partition] - 1).onMutationsCommitted(partition);
             }
         }
         replicators.forEach(Replicator::tick);
     }
 
-    void endTurn() { replicators.forEach(Replicator::flush); schedulers.forEach(ShardScheduler::runTasks); }
+    void endTurn() {
+        replicators.forEach(Replicator::flush);
+        schedulers.forEach(ShardScheduler::runTasks);
+    }
 
-private Replicator createReplicator(int node) {
+    private Replicator createReplicator(int node) {
         return new Replicator(
                 site,
                 leaders.length,
                 sites.settings,
-                this, schedulers.get(node - 1), sites.random,
+                this,
+                schedulers.get(node - 1),
+                sites.random,
                 (remoteNode, frame) -> outgoingPath.sendFrame(
                         frame.length, sites.nowNanos, () -> deliverFrame(node, remoteNode, frame)),
                 partition -> getPeer().leaders[partition]);

@@ -21,7 +21,7 @@ public final class ShardScheduler {
 
     private static final long CLIENT_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
- private final WorkQueue[] queues;
+    private final WorkQueue[] queues;
     private final Map<WorkClass, WorkQueue> queuesByClass = new EnumMap<>(WorkClass.class);
     private long averageTurnNanos;
 

@@ -46,8 +46,10 @@ public final class WorkQueue {
         return Math.max(usedNanos + runningNanos, (usedItemCount - extraItemCount) * MIN_ITEM_NANOS) < sliceNanos;
     }
 
-/** Returns false if the slice is spent, or if the caller would overtake a task. */
-public boolean canRunNow() { return (workDepth > 0 || tasks.isEmpty()) && hasBudget(); }
+    /** Returns false if the slice is spent, or if the caller would overtake a task. */
+    public boolean canRunNow() {
+        return (workDepth > 0 || tasks.isEmpty()) && hasBudget();
+    }
 
     /** Charges the time until {@link #endWork} to this class. Calls may nest. */
     public void beginWork() {
@@ -134,8 +136,6 @@ public boolean canRunNow() { return (workDepth > 0 || tasks.isEmpty()) && hasBud
     boolean isWaitingForSlice() {
         return !tasks.isEmpty() && (wasSliceExhausted || !hasBudget());
     }
-
-
 
     private static long countItems(long sizeBytes) {
         return 1 + sizeBytes / BYTES_PER_ITEM;

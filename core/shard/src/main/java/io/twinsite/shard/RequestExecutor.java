@@ -111,7 +111,9 @@ final class RequestExecutor implements AdmissionController.Host {
     }
 
     DocumentTable getDocuments(Key key) {
-        return context.getStorage().getPartition(key.getPartition(partitions.length)).getDocuments();
+        return context.getStorage()
+                .getPartition(key.getPartition(partitions.length))
+                .getDocuments();
     }
 
     private void executeRequest(Request request, Consumer<Response> callback) {

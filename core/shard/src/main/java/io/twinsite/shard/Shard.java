@@ -1,9 +1,5 @@
 package io.twinsite.shard;
 
-import io.twinsite.scheduler.WorkClass;
-import io.twinsite.shard.admission.AdmissionController;
-import io.twinsite.scheduler.ShardScheduler;
-import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
@@ -11,15 +7,10 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
-import io.twinsite.partition.api.AttributeEdit;
-import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.api.Update;
-import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.shard.ShardContext;
-import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LossAcceptance;
 import io.twinsite.raft.Membership;
@@ -30,6 +21,9 @@ import io.twinsite.raft.Salvage;
 import io.twinsite.raft.StateMachine;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.LinkAddress;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.shard.admission.AdmissionController;
 import io.twinsite.shard.clock.ClockExchange;
 import io.twinsite.shard.clock.SiteClock;
 import io.twinsite.shard.health.NodeHealth;
@@ -69,7 +63,8 @@ public final class Shard implements AutoCloseable {
     private final PeerShards peerShards;
     private final Replicator replicator;
     private final ShardContext storeContext;
-    private final ShardScheduler scheduler; private final MultiRaft raft;
+    private final ShardScheduler scheduler;
+    private final MultiRaft raft;
     private final ShardPersistence persistence;
     private final LeaderAnnouncer announcer;
     private final SiteClock siteClock;
@@ -79,7 +74,9 @@ public final class Shard implements AutoCloseable {
     private final SpaceAdmission spaceAdmission;
     private final RecordRepairer recordRepairer;
     private final RangeRepairer rangeRepairer;
-    private final DamageBarrier damageBarrier; private final RequestExecutor requestExecutor; private final AdmissionController admission;
+    private final DamageBarrier damageBarrier;
+    private final RequestExecutor requestExecutor;
+    private final AdmissionController admission;
     private final SalvageStore salvageStore;
     private IntFunction<List<Integer>> holderFinder = _ -> List.of();
     private boolean isDrained;
@@ -112,7 +109,9 @@ public final class Shard implements AutoCloseable {
         replicator = new Replicator(
                 site,
                 settings.partitionCount(),
-                settings.replicator(), clock, scheduler,
+                settings.replicator(),
+                clock,
+                scheduler,
                 environment.random(),
                 (address, frame) -> transport.sendFrame(
                         new NodeId(site.getPeer(), LinkAddress.getNodeNumber(address)),
@@ -121,10 +120,12 @@ public final class Shard implements AutoCloseable {
                         frame,
                         frame.length),
                 partition -> findRemoteLeader(environment.leaders(), partition));
-raft = new MultiRaft(
+        raft = new MultiRaft(
                 settings.self().number(),
                 id,
-                settings.raft(), clock, scheduler,
+                settings.raft(),
+                clock,
+                scheduler,
                 environment.random(),
                 new WalLogStore(environment.wal().getShard(shardIndex)),
                 (node, index, buffer, length) ->
@@ -135,7 +136,10 @@ raft = new MultiRaft(
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
-        requestExecutor = new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor()); admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count()); recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
+        requestExecutor =
+                new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor());
+        admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count());
+        recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
@@ -162,17 +166,15 @@ raft = new MultiRaft(
         siteSpace.setMembers(members);
     }
 
-
-
     /** See {@link DocumentTable#estimateSizeBytes}. */
     public int estimateDocumentBytes(Key key) {
         return requestExecutor.getDocuments(key).estimateSizeBytes(key);
     }
 
-
-
-/** Executes a request for a key of this shard. {@code callback} runs once, possibly during this call. */
-    public void submitRequest(Request request, Consumer<Response> callback) { admission.submitRequest(request, callback); }
+    /** Executes a request for a key of this shard. {@code callback} runs once, possibly during this call. */
+    public void submitRequest(Request request, Consumer<Response> callback) {
+        admission.submitRequest(request, callback);
+    }
 
     /**
      * Handles a peer's frame, which is the first {@code length} bytes. Keeps no reference to {@code buffer}.
@@ -245,7 +247,8 @@ raft = new MultiRaft(
         raft.setLeadershipEligible(!isDrained && health.isHealthy());
         persistence.tick(clock.getMonotonicNanos());
         damageBarrier.reportStoredDamage();
-        raft.tick(); admission.tick();
+        raft.tick();
+        admission.tick();
         damageBarrier.runStep(storeContext::tick);
         damageBarrier.runStep(replicator::tick);
         announcer.tick();
@@ -287,11 +290,15 @@ raft = new MultiRaft(
     }
 
     /** The host reports each turn to {@link ShardScheduler#recordTurn}. */
-public ShardScheduler getScheduler() { return scheduler; }
+    public ShardScheduler getScheduler() {
+        return scheduler;
+    }
 
-public AdmissionController getAdmission() { return admission; }
+    public AdmissionController getAdmission() {
+        return admission;
+    }
 
-public MultiRaft getRaft() {
+    public MultiRaft getRaft() {
         return raft;
     }
 
@@ -409,8 +416,7 @@ public MultiRaft getRaft() {
 
     // The request is not yet validated, so its paths are not parsed.
 
-
-
-
-private void onMutationsCommitted(int partition) { replicator.onMutationsCommitted(partition); }
+    private void onMutationsCommitted(int partition) {
+        replicator.onMutationsCommitted(partition);
+    }
 }

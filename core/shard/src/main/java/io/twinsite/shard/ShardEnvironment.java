@@ -1,6 +1,5 @@
 package io.twinsite.shard;
 
-import java.util.concurrent.Executor;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
@@ -9,6 +8,7 @@ import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.wal.WriteAheadLog;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,7 +19,8 @@ import java.util.random.RandomGenerator;
  */
 public record ShardEnvironment(
         NodeClock clock,
-        RandomGenerator random, Executor executor,
+        RandomGenerator random,
+        Executor executor,
         WriteAheadLog wal,
         StorageEngine engine,
         SalvageStore salvage,

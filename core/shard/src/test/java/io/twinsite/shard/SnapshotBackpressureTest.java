@@ -105,7 +105,8 @@ class SnapshotBackpressureTest implements NodeClock {
                         ReplicatorSettings.DEFAULTS),
                 new ShardEnvironment(
                         this,
-                        random.split(), deliveries::add,
+                        random.split(),
+                        deliveries::add,
                         wal,
                         engine,
                         /* salvage= */ null,

@@ -1,7 +1,7 @@
 package io.twinsite.server.buffer;
 
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Bounds the memory that a node's connections hold in requests and unsent responses. Thread-safe.
@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * pool cannot stop another client's small requests, and a lightly loaded connection touches no shared counter.
  */
 public final class BufferBudget {
-    private static final int HEAP_DIVISOR = 8; private static final LongAdder REFUSAL_COUNT = new LongAdder();
+    private static final int HEAP_DIVISOR = 8;
+    private static final LongAdder REFUSAL_COUNT = new LongAdder();
 
     private final long poolBytes;
     private final long privateBytes;
@@ -29,9 +30,11 @@ public final class BufferBudget {
     }
 
     /** Returns the number of failed reservations in all budgets of the process. */
-public static long getRefusalCount() { return REFUSAL_COUNT.sum(); }
+    public static long getRefusalCount() {
+        return REFUSAL_COUNT.sum();
+    }
 
-public Account openAccount() {
+    public Account openAccount() {
         return new Account();
     }
 
@@ -49,7 +52,8 @@ public Account openAccount() {
                 return true;
             }
             releaseBytes(byteCount);
-            REFUSAL_COUNT.increment(); return false;
+            REFUSAL_COUNT.increment();
+            return false;
         }
 
         /** Reserves {@code byteCount} bytes even beyond the limits. */

@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     static final int MAX_CONNECTION_COUNT = 8192;
 
-    
     /**
      * The reads of up to 64 KiB per connection and poll. They must exceed what the shards serve meanwhile, or an overload
      * would queue in the socket, where no request can be refused.
@@ -63,7 +62,9 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
             refuseConnection(channel);
             return;
         }
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL)); if (tlsContext != null) {
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL));
+        if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
         var connection =

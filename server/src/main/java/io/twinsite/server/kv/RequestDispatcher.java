@@ -43,7 +43,11 @@ final class RequestDispatcher {
         }
         int pendingBytes = PENDING_REQUEST_BYTES + (encoder.lookup() == null ? 0 : frame.value().length);
         account.reserveBytes(pendingBytes);
-        var callback = new TimedCallback(request) { @Override public boolean isAbandoned() { return !channel.isActive(); }
+        var callback = new TimedCallback(request) {
+            @Override
+            public boolean isAbandoned() {
+                return !channel.isActive();
+            }
 
             @Override
             protected void handleResponse(Response response) {

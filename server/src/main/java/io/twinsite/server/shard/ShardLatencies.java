@@ -15,7 +15,7 @@ public final class ShardLatencies {
         WRITE_REQUEST("From a decoded KV put or delete to its response."),
         WRITE_QUEUE("The part of a write's request time until its shard's thread takes it."),
         WRITE_LOAD("The part of a write's request time in which it waits for admission and for its document."),
-ADMISSION_QUEUE("The wait of each request that its shard could not start at once."),
+        ADMISSION_QUEUE("The wait of each request that its shard could not start at once."),
         WRITE_COMMIT("The rest of a write's request time: any wait for a lock, the proposal and a majority's syncs."),
         SHARD_TURN("From the first input of a shard's turn to the end of its flush."),
         SHARD_WAKE_UP("From the end of a write-ahead log sync until the shard's thread handles it."),
@@ -34,7 +34,9 @@ ADMISSION_QUEUE("The wait of each request that its shard could not start at once
 
     private final Map<Stage, LatencyHistogram> histograms = new EnumMap<>(Stage.class);
 
-    ShardLatencies(LatencyHistogram streamLatency, LatencyHistogram admissionDelay) { histograms.put(Stage.STREAM, streamLatency); histograms.put(Stage.ADMISSION_QUEUE, admissionDelay);
+    ShardLatencies(LatencyHistogram streamLatency, LatencyHistogram admissionDelay) {
+        histograms.put(Stage.STREAM, streamLatency);
+        histograms.put(Stage.ADMISSION_QUEUE, admissionDelay);
         for (Stage stage : Stage.values()) {
             histograms.computeIfAbsent(stage, _ -> new LatencyHistogram());
         }

@@ -1,10 +1,7 @@
 package io.twinsite.server.shard;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.Executor;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
-import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -23,7 +20,9 @@ import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.StorageException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -58,8 +57,9 @@ public final class ShardRunner implements PeerListener {
         turns = new TurnScheduler(eventLoop, this::flushShard);
         lane = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
         shard = shardFactory.apply(lane::sendFrame, input -> eventLoop.execute(() -> deliverInput(input)));
-        latencies = new ShardLatencies(shard.getReplicator().getStreamLatency(), shard.getAdmission().getDelays());
-        }
+        latencies = new ShardLatencies(
+                shard.getReplicator().getStreamLatency(), shard.getAdmission().getDelays());
+    }
 
     public EventLoop getEventLoop() {
         return eventLoop;
@@ -93,7 +93,8 @@ public final class ShardRunner implements PeerListener {
             if (callback instanceof TimedCallback timedCallback) {
                 timedCallback.recordArrival(latencies);
             }
-            deliverInput(() -> shard.submitRequest(request, callback));} else {
+            deliverInput(() -> shard.submitRequest(request, callback));
+        } else {
             eventLoop.execute(() -> submitRequest(request, callback));
         }
     }
@@ -140,8 +141,6 @@ public final class ShardRunner implements PeerListener {
         deliverInput(() -> shard.onPeerDisconnected(peer));
     }
 
-
-
     private void deliverInput(Runnable input) {
         scheduleFlush();
         runOrFail(input);
@@ -160,7 +159,8 @@ public final class ShardRunner implements PeerListener {
         long startNanos = turnStartNanos;
         runOrFail(shard::flush);
         turnStartNanos = System.nanoTime();
-        shard.getScheduler().recordTurn(turnStartNanos - startNanos); latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
+        shard.getScheduler().recordTurn(turnStartNanos - startNanos);
+        latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();
@@ -182,6 +182,4 @@ public final class ShardRunner implements PeerListener {
             failureHandler.accept(e);
         }
     }
-
-
 }

@@ -1,11 +1,10 @@
 package io.twinsite.server.shard;
 
-import io.twinsite.shard.admission.RequestCallback;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.server.shard.ShardLatencies.Stage;
-import java.util.function.Consumer;
+import io.twinsite.shard.admission.RequestCallback;
 import org.jspecify.annotations.Nullable;
 
 /** A request's callback that carries the times of its stages, so that timing allocates no object of its own. */
@@ -47,7 +46,8 @@ public abstract class TimedCallback implements RequestCallback {
         loadEndNanos = arrivalNanos;
     }
 
-    @Override public final void onExecutionStarted() {
+    @Override
+    public final void onExecutionStarted() {
         loadEndNanos = readStageClock();
     }
 

@@ -1,11 +1,11 @@
 package io.twinsite.server.status;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.shard.Shard;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
@@ -19,19 +19,25 @@ final class LoadMetrics {
 
     static MetricSnapshots createSnapshots(NodeServices services) {
         var metrics = new MetricWriter(services.self());
-        metrics.addCounter("buffer_refusals", "KV and HTTP requests that were refused for lack of buffer memory.", BufferBudget.getRefusalCount());
+        metrics.addCounter(
+                "buffer_refusals",
+                "KV and HTTP requests that were refused for lack of buffer memory.",
+                BufferBudget.getRefusalCount());
         var shardTimes = Blocking.awaitResult(services.shards().callAllShards(LoadMetrics::getNanosByClass));
         for (WorkClass workClass : WorkClass.values()) {
             metrics.addCounter(
                     "scheduler_" + workClass.name().toLowerCase(Locale.ROOT) + "_seconds",
                     "Time of the shard threads in this class of work, without its commits.",
-                    Duration.ofNanos(MetricWriter.sumValues(shardTimes.stream(), times -> times.getOrDefault(workClass, 0L))));
+                    Duration.ofNanos(
+                            MetricWriter.sumValues(shardTimes.stream(), times -> times.getOrDefault(workClass, 0L))));
         }
         return metrics.buildSnapshots();
     }
 
     private static Map<WorkClass, Long> getNanosByClass(Shard shard) {
         return Arrays.stream(WorkClass.values())
-                .collect(Collectors.toMap(Function.identity(), workClass -> shard.getScheduler().getQueue(workClass).getTotalNanos()));
+                .collect(Collectors.toMap(
+                        Function.identity(),
+                        workClass -> shard.getScheduler().getQueue(workClass).getTotalNanos()));
     }
 }

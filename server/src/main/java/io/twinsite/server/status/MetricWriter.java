@@ -1,7 +1,5 @@
 package io.twinsite.server.status;
 
-import io.prometheus.metrics.model.snapshots.Unit;
-import java.time.Duration;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -13,8 +11,10 @@ import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.Unit;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.shard.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -85,15 +85,17 @@ final class MetricWriter {
         snapshots.metricSnapshot(gauge.build());
     }
 
-    void addCounter(String name, String help, long value) { addCounterValue(name, help, (double) value); }
+    void addCounter(String name, String help, long value) {
+        addCounterValue(name, help, (double) value);
+    }
 
-void addCounter(String name, String help, Duration value) { addCounterValue(name, help, Unit.nanosToSeconds(value.toNanos())); }
+    void addCounter(String name, String help, Duration value) {
+        addCounterValue(name, help, Unit.nanosToSeconds(value.toNanos()));
+    }
 
-private void addCounterValue(String name, String help, double value) {
-        var dataPoint = CounterDataPointSnapshot.builder()
-                .labels(labels)
-                .value(value)
-                .build();
+    private void addCounterValue(String name, String help, double value) {
+        var dataPoint =
+                CounterDataPointSnapshot.builder().labels(labels).value(value).build();
         snapshots.metricSnapshot(CounterSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)

@@ -48,7 +48,8 @@ public final class StatusRoutes {
         registry.register((MultiCollector)
                 () -> NodeMetrics.createSnapshots(collector.createLocalReport(), health.measureLocalHealth()));
         registry.register((MultiCollector) () -> LatencyMetrics.createSnapshots(services));
-        registry.register((MultiCollector) () -> LoadMetrics.createSnapshots(services)); ProcessMetrics.builder().register(registry);
+        registry.register((MultiCollector) () -> LoadMetrics.createSnapshots(services));
+        ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
     }

@@ -1,12 +1,12 @@
 package io.twinsite.raft;
 
-import io.twinsite.raft.link.FragmentAssembler;
-import io.twinsite.raft.link.FrameHeader;
 import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.raft.link.FragmentAssembler;
+import io.twinsite.raft.link.FrameHeader;
 
 class RaftFuzzTest {
     private static final RaftSettings SETTINGS = RaftSettings.createDefault(1024);

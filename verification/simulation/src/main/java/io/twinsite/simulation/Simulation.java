@@ -11,6 +11,7 @@ import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.fault.Degradation;
 import io.twinsite.simulation.fault.DegradationFaults;
 import io.twinsite.simulation.fault.FaultInjector;
+import io.twinsite.simulation.workload.Profile;
 import io.twinsite.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -58,9 +59,12 @@ public final class Simulation {
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite));
         cluster.enableCoordinators();
+        var profile = Profile.ofSeed(seed);
+        cluster.setCpuSlowdownFactor(profile.getCpuSlowdownFactor());
         invariants = new Invariants(cluster);
         cluster.setApplyListener(invariants::onEntriesApplied);
         workload = new Workload(cluster, invariants);
+        workload.scheduleBurst(profile);
         faults = new FaultInjector(
                 cluster, invariants::recordDisaster, message -> logger.accept(formatTime() + message));
     }

@@ -2,6 +2,7 @@ package io.twinsite.simulation;
 
 import io.twinsite.shard.placement.InitialPlacement;
 import io.twinsite.simulation.check.Violation;
+import io.twinsite.simulation.workload.Profile;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,6 +36,10 @@ public final class SimulationMain implements Callable<Integer> {
             paramLabel = "N",
             description = "At least 3, or 0 to let each seed choose 3 to 5.")
     int nodesPerSite;
+
+    @Option(names = "--profile", description = "Run only the seeds of one of: ${COMPLETION-CANDIDATES}.")
+    @Nullable
+    Profile profile;
 
     @Option(names = "--threads", paramLabel = "N", description = "The number of seeds that run at once.")
     int threadCount = Runtime.getRuntime().availableProcessors();
@@ -94,7 +100,9 @@ public final class SimulationMain implements Callable<Integer> {
         for (long offset = startedCount.getAndIncrement();
                 offset < seedCount && failureCount.get() < maxFailureCount;
                 offset = startedCount.getAndIncrement()) {
-            reportResult(Simulation.runSeed(firstSeed + offset, nodesPerSite, logger));
+            if (profile == null || profile == Profile.ofSeed(firstSeed + offset)) {
+                reportResult(Simulation.runSeed(firstSeed + offset, nodesPerSite, logger));
+            }
         }
     }
 

@@ -24,6 +24,7 @@ class SimulationTest {
                 .collect(Collectors.toSet());
         assertThat(exercisedNames)
                 .contains(
+                        "admission.queued_millis",
                         "engine.prefetches",
                         "engine.segments_deleted",
                         "fault.old_disk",
@@ -39,6 +40,7 @@ class SimulationTest {
                         "store.deferred_local_writes",
                         "store.deferred_replicated_writes",
                         "store.imports",
+                        "store.large_writes",
                         "store.locks_expired",
                         "store.overload_refusals",
                         "store.streams_replaced",

@@ -1,6 +1,5 @@
 package io.twinsite.partition.lock;
 
-import io.twinsite.scheduler.WorkClass;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -16,11 +15,12 @@ import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderClock;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.shard.TimerQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.PendingLoads;

@@ -1,6 +1,5 @@
 package io.twinsite.partition.lock;
 
-import io.twinsite.scheduler.WorkClass;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Request;
@@ -11,6 +10,7 @@ import io.twinsite.partition.shard.DrainBudget;
 import io.twinsite.partition.shard.ReplyAddress;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.PendingLoads;
 import java.util.ArrayDeque;

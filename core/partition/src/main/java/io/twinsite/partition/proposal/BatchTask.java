@@ -12,7 +12,8 @@ public final class BatchTask {
     private static final Duration REPAIR_RETRY_INTERVAL = Duration.ofMillis(50);
 
     private final LeaderState state;
-    private final WorkQueue queue; private final Job job;
+    private final WorkQueue queue;
+    private final Job job;
     private boolean hasWork;
     private boolean isQueued;
     private int uncommittedBatchCount;
@@ -28,9 +29,12 @@ public final class BatchTask {
         boolean runBatch(WorkQueue queue);
     }
 
-    public BatchTask(LeaderState state, Job job) { this(state, WorkClass.MAINTENANCE, job); }
+    public BatchTask(LeaderState state, Job job) {
+        this(state, WorkClass.MAINTENANCE, job);
+    }
 
- public BatchTask(LeaderState state, WorkClass workClass, Job job) { this.queue = state.getContext().getScheduler().getQueue(workClass);
+    public BatchTask(LeaderState state, WorkClass workClass, Job job) {
+        this.queue = state.getContext().getScheduler().getQueue(workClass);
         this.state = state;
         this.job = job;
     }

@@ -1,6 +1,5 @@
 package io.twinsite.partition.proposal;
 
-import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -8,6 +7,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.TimerQueue;
 import io.twinsite.partition.state.AppliedState;
@@ -45,7 +45,8 @@ public final class LeaderState {
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private final Runnable proposeAction = this::proposeOpenEntry;
     private @Nullable PendingEntry openEntry;
-    private int activeRequestCount; private boolean isClosed;
+    private int activeRequestCount;
+    private boolean isClosed;
 
     private static final class PendingEntry {
         final List<Effect> effects = new ArrayList<>(2);
@@ -91,9 +92,14 @@ public final class LeaderState {
     }
 
     /** See {@link AdmissionControl#addActiveRequests}. */
-    public void addActiveRequests(int deltaCount) { activeRequestCount += deltaCount; context.getAdmission().addActiveRequests(deltaCount); }
+    public void addActiveRequests(int deltaCount) {
+        activeRequestCount += deltaCount;
+        context.getAdmission().addActiveRequests(deltaCount);
+    }
 
-    public boolean isRequestLimitReached() { return activeRequestCount >= AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION; }
+    public boolean isRequestLimitReached() {
+        return activeRequestCount >= AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION;
+    }
 
     public @Nullable DocumentMetadata getMetadata(Key key) {
         return overlay.getMetadata(key);

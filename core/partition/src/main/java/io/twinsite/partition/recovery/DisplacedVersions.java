@@ -10,9 +10,9 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.PendingLoads;
 import org.jspecify.annotations.Nullable;
 

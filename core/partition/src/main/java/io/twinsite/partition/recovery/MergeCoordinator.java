@@ -12,9 +12,9 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.scheduler.WorkQueue;
 import java.util.concurrent.TimeUnit;
 
 /**

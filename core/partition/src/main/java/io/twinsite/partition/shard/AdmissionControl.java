@@ -15,9 +15,9 @@ public final class AdmissionControl {
     private static final int MAX_ACTIVE_REQUESTS = 5120;
 
     /** A partition that is flooded or does not commit leaves the rest to the others. */
-public static final int MAX_ACTIVE_REQUESTS_PER_PARTITION = 4096;
+    public static final int MAX_ACTIVE_REQUESTS_PER_PARTITION = 4096;
 
-private final StoreSettings settings;
+    private final StoreSettings settings;
     private final ShardStorage storage;
     private final DrainBudget drainBudget = new DrainBudget();
     private long pendingBytes;
@@ -28,7 +28,6 @@ private final StoreSettings settings;
     AdmissionControl(StoreSettings settings, ShardStorage storage) {
         this.settings = settings;
         this.storage = storage;
-        
     }
 
     public DrainBudget getDrainBudget() {
@@ -57,10 +56,10 @@ private final StoreSettings settings;
         deferredReplyCount += deltaCount;
     }
 
-/** Returns whether another request may start now. */
-    public boolean hasCapacity() { return activeRequestCount < MAX_ACTIVE_REQUESTS && pendingBytes < settings.maxPendingBytes(); }
-
-
+    /** Returns whether another request may start now. */
+    public boolean hasCapacity() {
+        return activeRequestCount < MAX_ACTIVE_REQUESTS && pendingBytes < settings.maxPendingBytes();
+    }
 
     public @Nullable Failure checkRead() {
         return pendingBytes < settings.maxPendingBytes()

@@ -1,6 +1,5 @@
 package io.twinsite.partition.shard;
 
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
@@ -9,6 +8,7 @@ import io.twinsite.model.Site;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.feed.ChangeRing;
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.function.IntConsumer;

@@ -277,7 +277,8 @@ class LockTest {
         east.submitRequest(new Request.Unlock(KEY, token));
 
         for (int elapsedMillis = 20; elapsedMillis <= 600; elapsedMillis += 20) {
-            east.advanceClocks(Duration.ofMillis(20)); east.getContext().getScheduler().recordTurn(Duration.ofMillis(20).toNanos());
+            east.advanceClocks(Duration.ofMillis(20));
+            east.getContext().getScheduler().recordTurn(Duration.ofMillis(20).toNanos());
             east.getContext().flush();
             east.commitEntries(elapsedMillis % 100 == 0 ? Integer.MAX_VALUE : 0);
         }

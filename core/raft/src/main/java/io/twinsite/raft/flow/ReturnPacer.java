@@ -1,7 +1,8 @@
 package io.twinsite.raft.flow;
 
-import java.util.concurrent.TimeUnit;
 import io.twinsite.scheduler.ShardScheduler;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Paces the return of leaderships to their preferred leader while a shard serves clients. A restarted node leads more
  * slowly until its code is compiled, and would stall its clients if it took its whole share at once

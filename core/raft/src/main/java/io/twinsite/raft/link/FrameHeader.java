@@ -5,7 +5,7 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 
 /**
- * Starts every frame, and carries the state of the link between two nodes. The rest of the frame is a body of 
+ * Starts every frame, and carries the state of the link between two nodes. The rest of the frame is a body of
  * messages or a fragment of one. A frame with an empty body is a heartbeat.
  *
  * @param senderNonce the sender's boot nonce

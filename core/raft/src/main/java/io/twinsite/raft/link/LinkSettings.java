@@ -8,4 +8,8 @@ package io.twinsite.raft.link;
  * @param timeoutResetMillis the time without a late answer after which the timeout returns to its initial value
  */
 public record LinkSettings(
-        int heartbeatIntervalMillis, int timeoutMillis, long falseSuspicionMillis, long timeoutResetMillis, int maxFragmentBytes) {}
+        int heartbeatIntervalMillis,
+        int timeoutMillis,
+        long falseSuspicionMillis,
+        long timeoutResetMillis,
+        int maxFragmentBytes) {}

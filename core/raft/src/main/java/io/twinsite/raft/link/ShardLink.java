@@ -12,7 +12,8 @@ public final class ShardLink {
     public final FragmentAssembler fragments = new FragmentAssembler();
     private final int nodeId;
     private final int shardIndex;
-    private final LinkSettings settings; private final LinkHost shard;
+    private final LinkSettings settings;
+    private final LinkHost shard;
     private final InactivityTimeout silenceTimeout;
     private ByteWriter bodyWriter = new ByteWriter();
     private long bootNonce;
@@ -23,7 +24,8 @@ public final class ShardLink {
     private boolean isReachable;
     private boolean isLeadershipEligible;
 
-    public ShardLink(int nodeId, int shardIndex, LinkSettings settings, LinkHost shard) { this.settings = settings;
+    public ShardLink(int nodeId, int shardIndex, LinkSettings settings, LinkHost shard) {
+        this.settings = settings;
         this.nodeId = nodeId;
         this.shardIndex = shardIndex;
         this.shard = shard;
@@ -42,8 +44,10 @@ public final class ShardLink {
         return bootNonce;
     }
 
-/** Returns the writer to which the next frame's messages are appended. */
-public ByteWriter getBodyWriter() { return bodyWriter; }
+    /** Returns the writer to which the next frame's messages are appended. */
+    public ByteWriter getBodyWriter() {
+        return bodyWriter;
+    }
 
     /** Tells the remote shard that it missed a message. */
     public void skipSequence() {

@@ -1,10 +1,10 @@
 package io.twinsite.replicator.receiver;
 
-import io.twinsite.scheduler.WorkQueue;
-import io.twinsite.scheduler.WorkClass;
-import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.wire.Message;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,8 +32,6 @@ public final class InboundPacer {
     /** A shard without clients has no latency to protect, and converges faster with this. */
     private static final int MIN_IDLE_WINDOW_BYTES = 512 << 10;
 
-    
-
     /** After this time a batch stops counting, so that a partition without a quorum does not hold back the others. */
     private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -44,16 +42,20 @@ public final class InboundPacer {
         }
     }
 
-    private final ShardScheduler scheduler; private final WorkQueue workQueue; private final CatchUpWindow window = new CatchUpWindow();
+    private final ShardScheduler scheduler;
+    private final WorkQueue workQueue;
+    private final CatchUpWindow window = new CatchUpWindow();
     private final List<PendingBatch> pendingBatches = new ArrayList<>();
     private long uncommittedBytes;
     private long uncommittedExtraBytes;
     private long latestCommittedStartNanos = Long.MIN_VALUE;
     private double guaranteedCount;
     private long turnStartNanos;
-    
 
-public InboundPacer(ShardScheduler scheduler) { this.scheduler = scheduler; this.workQueue = scheduler.getQueue(WorkClass.INBOUND_STREAM); }
+    public InboundPacer(ShardScheduler scheduler) {
+        this.scheduler = scheduler;
+        this.workQueue = scheduler.getQueue(WorkClass.INBOUND_STREAM);
+    }
 
     /** Renews the allowances. {@code sourceMutationsPerSecond} is the rate at which this shard's sources grow. */
     public void startTurn(long sourceMutationsPerSecond, long nowNanos) {
@@ -90,7 +92,8 @@ public InboundPacer(ShardScheduler scheduler) { this.scheduler = scheduler; this
     void chargeMutations(int mutationCount) {
         if (guaranteedCount > 0) {
             guaranteedCount -= mutationCount;
-        } workQueue.consumeItems(mutationCount);
+        }
+        workQueue.consumeItems(mutationCount);
     }
 
     private long getWindowBytes() {

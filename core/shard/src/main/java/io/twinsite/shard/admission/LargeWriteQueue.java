@@ -1,15 +1,13 @@
 package io.twinsite.shard.admission;
 
-import static io.twinsite.shard.admission.RequestSizes.getBodyBytes;
 import static io.twinsite.shard.admission.RequestSizes.estimateHeapBytes;
+import static io.twinsite.shard.admission.RequestSizes.getBodyBytes;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.model.Key;
-import io.twinsite.model.Limits;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.api.Update;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -102,15 +100,15 @@ final class LargeWriteQueue {
             WaitingRequest waiting = waitingRequests.removeFirst();
             waitingBytes -= waiting.sizeBytes();
             waitingCountsByKey.computeIfPresent(waiting.request().key(), (_, count) -> count == 1 ? null : count - 1);
-            if (waiting.callback() instanceof RequestCallback callback && callback.isAbandoned()) { callback.accept(AdmissionController.ABANDONED); } else { startRequest(waiting.request(), waiting.callback()); }
+            if (waiting.callback() instanceof RequestCallback callback && callback.isAbandoned()) {
+                callback.accept(AdmissionController.ABANDONED);
+            } else {
+                startRequest(waiting.request(), waiting.callback());
+            }
         }
     }
 
     private boolean canStart(Request request) {
         return windowUsedBytes < WINDOW_BYTES || getBodyBytes(request) < MIN_LARGE_BODY_BYTES;
     }
-
-
-
-
 }

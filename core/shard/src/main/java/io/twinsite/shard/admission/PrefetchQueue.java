@@ -34,9 +34,11 @@ final class PrefetchQueue {
         this.shardExecutor = shardExecutor;
     }
 
-    boolean isFull() { return waitingCount >= MAX_WAITING_COUNT; }
+    boolean isFull() {
+        return waitingCount >= MAX_WAITING_COUNT;
+    }
 
-void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
+    void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
         Key key = request.key();
         if (isFull() || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key);

@@ -13,7 +13,8 @@ final class RequestSizes {
         int sizeBytes = LeaderState.REQUEST_OVERHEAD_BYTES + getBodyBytes(request);
         if (request instanceof Request.Write write && write.update() instanceof Update.Edit update) {
             for (AttributeEdit edit : update.edits()) {
-                sizeBytes += Character.BYTES * (edit.path().length() + edit.json().length());
+                sizeBytes +=
+                        Character.BYTES * (edit.path().length() + edit.json().length());
             }
         }
         return sizeBytes;

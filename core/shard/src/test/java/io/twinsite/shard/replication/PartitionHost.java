@@ -314,7 +314,8 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 site,
                 1,
                 pair.replicatorSettings,
-                this, context.getScheduler(),
+                this,
+                context.getScheduler(),
                 pair.random,
                 (_, frame) -> outgoingFrames.add(frame),
                 _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);

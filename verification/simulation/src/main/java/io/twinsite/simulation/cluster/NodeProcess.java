@@ -45,6 +45,7 @@ public final class NodeProcess {
     private final LeaderDirectory leaders;
     private final SimulatedHealth healthDriver;
     private final List<Shard> shards = new ArrayList<>();
+    private final List<ShardThread> threads = new ArrayList<>();
     private final List<Runnable> pausedSteps = new ArrayList<>();
     private final boolean[] isFlushScheduled;
     private final long startNanos;
@@ -82,7 +83,9 @@ public final class NodeProcess {
         healthDriver = new SimulatedHealth(cluster, node, this, clock);
         try {
             while (shards.size() < shardCount) {
-                shards.add(openShard(shards.size(), clock));
+                threads.add(new ShardThread(scheduler, clock, this::runStep, cluster.getCpuSlowdownFactor()));
+                shards.add(openShard(shards.size(), threads.getLast()));
+                threads.getLast().setShardScheduler(shards.getLast().getScheduler());
             }
         } catch (StorageException failure) {
             close();
@@ -166,6 +169,11 @@ public final class NodeProcess {
         });
     }
 
+    /** Calls {@link #deliverInput} when the shard's thread has finished its earlier work. */
+    public void queueInput(int partition, int frameBytes, Consumer<Shard> input) {
+        threads.get(partition % threads.size()).submitStep(frameBytes, () -> deliverInput(partition, input));
+    }
+
     public void deliverToAllShards(Consumer<Shard> input) {
         shards.forEach(shard -> deliverInput(shard.getIndex(), input));
     }
@@ -191,6 +199,8 @@ public final class NodeProcess {
             scheduler.addCoverage(
                     "repair.records", shard.getRecordRepairer().getStatus().repairedRecordCount());
             scheduler.addCoverage("repair.replicas", shard.getRaft().getRepairCount());
+            scheduler.addCoverage("admission.queued_millis", (long)
+                    (1e3 * shard.getAdmission().getDelays().getSumSeconds()));
             shard.close();
         }
         dictionaries.close();
@@ -206,7 +216,9 @@ public final class NodeProcess {
                 node, new ShardId(shardIndex, shardCount), target, targetIndex, kind, Arrays.copyOf(buffer, length));
         var environment = new ShardEnvironment(
                 clock,
-                scheduler.getRandom().split(), action -> scheduler.scheduleAfter(0, () -> deliverInput(shardIndex, _ -> action.run())), wal,
+                scheduler.getRandom().split(),
+                action -> scheduler.scheduleAfter(0, () -> queueInput(shardIndex, 0, _ -> action.run())),
+                wal,
                 engine,
                 node.getSalvage(),
                 dictionaries,
@@ -246,7 +258,7 @@ public final class NodeProcess {
     private void scheduleTick(Shard shard) {
         scheduler.scheduleAfter(
                 scheduler.getRandom().nextLong(TICK_INTERVAL_NANOS, 2 * TICK_INTERVAL_NANOS),
-                () -> deliverInput(shard.getIndex(), _ -> {
+                () -> queueInput(shard.getIndex(), 0, _ -> {
                     shard.tick();
                     scheduleTick(shard);
                 }));
@@ -262,13 +274,15 @@ public final class NodeProcess {
     private void scheduleFlush(Shard shard) {
         if (!isFlushScheduled[shard.getIndex()]) {
             isFlushScheduled[shard.getIndex()] = true;
-            scheduler.scheduleWithin(MAX_TURN_DURATION, () -> runStep(() -> flushShard(shard)));
+            scheduler.scheduleWithin(
+                    MAX_TURN_DURATION, () -> threads.get(shard.getIndex()).submitStep(0, () -> flushShard(shard)));
         }
     }
 
     private void flushShard(Shard shard) {
         isFlushScheduled[shard.getIndex()] = false;
         runObserved(shard, Shard::flush);
+        threads.get(shard.getIndex()).endTurn();
         if (shard.hasPendingWork()) {
             scheduleFlush(shard);
         }
@@ -294,7 +308,7 @@ public final class NodeProcess {
     }
 
     private void finishCommit() {
-        wal.syncCommit(shardIndex -> scheduler.scheduleAfter(0, () -> deliverInput(shardIndex, Shard::onWalSynced)));
+        wal.syncCommit(shardIndex -> scheduler.scheduleAfter(0, () -> queueInput(shardIndex, 0, Shard::onWalSynced)));
         isSyncing = false;
         startCommit();
     }

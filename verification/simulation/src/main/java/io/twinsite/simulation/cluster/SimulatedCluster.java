@@ -39,6 +39,7 @@ public final class SimulatedCluster {
     // Weak keys release the engines of ended processes. The map is never iterated, so runs stay deterministic.
     private final WeakHashMap<Partition, Long> observedIndexes = new WeakHashMap<>();
     private Consumer<Replica> applyListener = _ -> {};
+    private int cpuSlowdownFactor;
     private boolean hasCoordinators;
 
     public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -144,6 +145,15 @@ public final class SimulatedCluster {
         return hasCoordinators;
     }
 
+    /** Makes the shards of later boots this many times slower than a server's. By default, work takes no time. */
+    public void setCpuSlowdownFactor(int cpuSlowdownFactor) {
+        this.cpuSlowdownFactor = cpuSlowdownFactor;
+    }
+
+    int getCpuSlowdownFactor() {
+        return cpuSlowdownFactor;
+    }
+
     List<Membership> getInitialMemberships() {
         return initialMemberships;
     }
@@ -164,8 +174,10 @@ public final class SimulatedCluster {
         scheduler.traceOutput(Arrays.hashCode(frame));
         sendToProcess(sender, getNode(target), process -> {
             if (shardIndex < process.getShardCount()) {
-                process.deliverInput(
-                        shardIndex, shard -> deliverFrame(shard, sender.getId(), senderShard, kind, frame));
+                process.queueInput(
+                        shardIndex,
+                        frame.length,
+                        shard -> deliverFrame(shard, sender.getId(), senderShard, kind, frame));
             }
         });
     }

@@ -54,8 +54,8 @@ final class SimulatedClient {
         var pending = new PendingRequest(request, scheduler.getNowNanos(), process, callback);
         pendingRequests.add(pending);
         listener.onRequestSent(site, request);
-        process.deliverInput(
-                partition, shard -> shard.submitRequest(request, response -> completeRequest(pending, response)));
+        process.queueInput(
+                partition, 0, shard -> shard.submitRequest(request, response -> completeRequest(pending, response)));
     }
 
     boolean hasPendingRequests() {

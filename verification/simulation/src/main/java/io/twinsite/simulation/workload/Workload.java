@@ -25,6 +25,11 @@ public final class Workload {
     private static final int CLIENTS_PER_SITE = 3;
     private static final int TRANSACTION_CODE_COUNT = 18;
     private static final int MAX_PADDING_BYTES = 12_000;
+    private static final int MAX_LARGE_PADDING_BYTES = 1 << 20;
+    private static final int LARGE_WRITE_COUNT = 4;
+    private static final int FLOOD_REQUEST_COUNT = 2_400;
+    private static final Duration FLOOD_DURATION = Duration.ofMillis(1_200);
+    private static final Duration MAX_BURST_DELAY = Duration.ofSeconds(14);
     private static final String BODY_PREFIX =
             "state=IN_TRANSIT origin=Rotterdam destination=Chicago carrier=Vireo write=";
 
@@ -61,6 +66,15 @@ public final class Workload {
                 scheduler.pickElement(List.of(100, 100, 1000, 1000, 3000, 3000, Limits.MAX_LOCK_MILLIS)));
     }
 
+    /** Adds the requests that distinguish {@code profile}, at a random time. */
+    public void scheduleBurst(Profile profile) {
+        switch (profile) {
+            case LIGHT -> {}
+            case OVERLOAD -> scheduler.scheduleWithin(MAX_BURST_DELAY, this::startFlood);
+            case LARGE_BODIES -> scheduler.scheduleWithin(MAX_BURST_DELAY, this::sendLargeWrites);
+        }
+    }
+
     public void startRequests() {
         if (!isStopped) {
             // Low indexes are hot and conflict; high ones are cold, so their tombstones get purged.
@@ -95,6 +109,24 @@ public final class Workload {
                         .toList()
                         .isEmpty()
                 && remainingProbeCount == 0;
+    }
+
+    private void startFlood() {
+        var client = scheduler.pickElement(clients);
+        for (int count = 0; count < FLOOD_REQUEST_COUNT; count++) {
+            scheduler.scheduleWithin(FLOOD_DURATION, () -> startTransaction(client, scheduler.pickElement(keys)));
+        }
+    }
+
+    private void sendLargeWrites() {
+        var client = scheduler.pickElement(clients);
+        for (int count = 0; count < LARGE_WRITE_COUNT; count++) {
+            var put = createPut(scheduler.getRandom().nextInt(MAX_LARGE_PADDING_BYTES / 4, MAX_LARGE_PADDING_BYTES));
+            client.sendRequest(
+                    new Request.Write(keys.get(scheduler.getRandom().nextInt(2)), put, Condition.NONE),
+                    response ->
+                            scheduler.addCoverage("store.large_writes", response instanceof Response.Written ? 1 : 0));
+        }
     }
 
     private void startTransaction(SimulatedClient client, Key key) {
@@ -180,8 +212,11 @@ public final class Workload {
     }
 
     private Update createPut() {
-        String padding =
-                scheduler.drawBoolean(0.02) ? " ".repeat(scheduler.getRandom().nextInt(MAX_PADDING_BYTES)) : "";
+        return createPut(scheduler.drawBoolean(0.02) ? scheduler.getRandom().nextInt(MAX_PADDING_BYTES) : 0);
+    }
+
+    private Update createPut(int paddingBytes) {
+        String padding = " ".repeat(paddingBytes);
         return new Update.Put(0, (BODY_PREFIX + ++bodyCount + padding).getBytes(StandardCharsets.UTF_8));
     }
 

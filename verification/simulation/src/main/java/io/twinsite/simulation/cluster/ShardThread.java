@@ -1,0 +1,115 @@
+package io.twinsite.simulation.cluster;
+
+import io.twinsite.model.NodeClock;
+import io.twinsite.scheduler.ShardScheduler;
+import io.twinsite.scheduler.WorkClass;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The CPU time of one shard. Each step and each scheduled item advances the shard's monotonic clock, and later steps wait
+ * until the simulated time has reached it.
+ */
+final class ShardThread implements NodeClock {
+    private static final long NANOS_PER_STEP = 1_500;
+    private static final long NANOS_PER_FRAME_BYTE = 30;
+    private static final WorkClass[] WORK_CLASSES = WorkClass.values();
+
+    private final Scheduler scheduler;
+    private final NodeClock processClock;
+    private final Executor process;
+    private final int slowdownFactor;
+    private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
+    private @Nullable ShardScheduler shardScheduler;
+    private long busyUntilNanos;
+    private long chargedItemNanos;
+    private long turnNanos;
+    private boolean isBusy;
+
+    /** Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. */
+    ShardThread(Scheduler scheduler, NodeClock processClock, Executor process, int slowdownFactor) {
+        this.scheduler = scheduler;
+        this.processClock = processClock;
+        this.process = process;
+        this.slowdownFactor = slowdownFactor;
+    }
+
+    void setShardScheduler(ShardScheduler newShardScheduler) {
+        shardScheduler = newShardScheduler;
+    }
+
+    void submitStep(int frameBytes, Runnable step) {
+        if (slowdownFactor == 0) {
+            process.execute(step);
+            return;
+        }
+        waitingSteps.add(() -> {
+            chargeTime(NANOS_PER_STEP + frameBytes * NANOS_PER_FRAME_BYTE);
+            step.run();
+        });
+        if (!isBusy) {
+            isBusy = true;
+            process.execute(this::runNextStep);
+        }
+    }
+
+    void endTurn() {
+        chargeTime(0);
+        if (shardScheduler != null) {
+            shardScheduler.recordTurn(turnNanos);
+        }
+        turnNanos = 0;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return processClock.getMonotonicNanos() + (slowdownFactor == 0 ? 0 : chargeTime(0));
+    }
+
+    @Override
+    public long getWallNanos() {
+        return processClock.getWallNanos();
+    }
+
+    @Override
+    public long getBootId() {
+        return processClock.getBootId();
+    }
+
+    @Override
+    public long getProcessStartNanos() {
+        return processClock.getProcessStartNanos();
+    }
+
+    private void runNextStep() {
+        Runnable step = waitingSteps.poll();
+        isBusy = step != null;
+        if (step != null) {
+            step.run();
+            scheduler.scheduleAfter(chargeTime(0), () -> process.execute(this::runNextStep));
+        }
+    }
+
+    /** Charges {@code serverNanos} and the items since the last call, and returns for how long the thread stays busy. */
+    private long chargeTime(long serverNanos) {
+        long itemNanos = 0;
+        for (int index = 0; shardScheduler != null && index < WORK_CLASSES.length; index++) {
+            WorkClass workClass = WORK_CLASSES[index];
+            itemNanos += shardScheduler.getQueue(workClass).getTotalItemCount() * getNanosPerItem(workClass);
+        }
+        long costNanos = (serverNanos + itemNanos - chargedItemNanos) * slowdownFactor;
+        chargedItemNanos = itemNanos;
+        turnNanos += costNanos;
+        busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + costNanos;
+        return busyUntilNanos - scheduler.getNowNanos();
+    }
+
+    private static long getNanosPerItem(WorkClass workClass) {
+        return switch (workClass) {
+            case CLIENT, LOCK_DRAIN -> 15_000;
+            case INBOUND_STREAM -> 8_000;
+            case CATCH_UP, MAINTENANCE -> 2_000;
+        };
+    }
+}

@@ -1,0 +1,167 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.simulation.ScenarioCluster.createKey;
+import static io.twinsite.simulation.ScenarioCluster.hasError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.compression.CompressionSettings;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.RaftSettings;
+import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.simulation.cluster.ClusterSettings;
+import io.twinsite.simulation.cluster.PlacementSettings;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.workload.Operation;
+import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.wal.WalOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Loads a site whose shards are 50 times slower than a server's. All durations are simulated. */
+class SaturatedSiteTest {
+    private static final int PARTITION_COUNT = 12;
+    private static final int SATURATION_RATE = 2_200;
+    private static final int KEY_COUNT = 5_000;
+    private static final Duration CLIENT_TIMEOUT = Duration.ofMillis(2_500);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            scheduler,
+            new ClusterSettings(
+                    3,
+                    PARTITION_COUNT,
+                    List.of(1),
+                    Duration.ofNanos(1),
+                    new WalOptions(1, 1 << 20, 64),
+                    EngineOptions.createDefault(PARTITION_COUNT, 1),
+                    1 << 20,
+                    RaftSettings.createDefault(PARTITION_COUNT),
+                    StoreSettings.DEFAULTS,
+                    ReplicatorSettings.DEFAULTS,
+                    CompressionSettings.DEFAULTS,
+                    PlacementSettings.DEFAULTS));
+
+    @BeforeEach
+    void startCluster() {
+        cluster.setCpuSlowdownFactor(50);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        scheduler.runFor(Duration.ofSeconds(8));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+    }
+
+    @Test
+    void answersOrRefusesEveryWriteInTimeAtTwiceTheSaturationRate() {
+        List<Operation> saturated = runLoad(SATURATION_RATE, 5);
+        List<Operation> overloaded = runLoad(2 * SATURATION_RATE, 10);
+        runLoad(SATURATION_RATE / 2, 2);
+        List<Operation> recovered = runLoad(SATURATION_RATE / 2, 1);
+
+        assertThat(overloaded).hasSize(2 * SATURATION_RATE * 10);
+        assertThat(overloaded).anyMatch(operation -> hasError(operation.response(), ErrorCode.OVERLOADED));
+        assertThat(overloaded)
+                .allMatch(operation -> isWritten(operation) || hasError(operation.response(), ErrorCode.OVERLOADED));
+        assertThat(getMaxLatency(overloaded)).isLessThan(CLIENT_TIMEOUT);
+        assertThat(countWritten(overloaded) / 10.0).isGreaterThan(0.9 * countWritten(saturated) / 5);
+        assertThat(recovered).allMatch(SaturatedSiteTest::isWritten);
+        assertThat(getMaxLatency(recovered)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void landsDeferredWritesWithinDeadlineAtTwiceTheSaturationRate() {
+        Key key = createKey(KEY_COUNT);
+        var lockOperations = new ArrayList<Operation>();
+        runLoad(1, 1, () -> KEY_COUNT);
+        sendRequest(new Request.Lock(key, 30_000), lockOperations::add);
+        List<Operation> deferred = runLoad(400, 5, () -> KEY_COUNT);
+        runLoad(2 * SATURATION_RATE, 2);
+        assertThat(deferred).isEmpty();
+
+        var grant = (Response.LockGranted) lockOperations.getFirst().response();
+        sendRequest(new Request.Unlock(key, grant.token()), lockOperations::add);
+        runLoad(2 * SATURATION_RATE, 10);
+
+        assertThat(countWritten(deferred)).isEqualTo(2_000);
+    }
+
+    @Test
+    void returnsLeadershipsToRestartedNodeWhileTheOthersAreSaturated() {
+        SimulatedNode node = cluster.getNodes(Site.EAST).getFirst();
+        int rate = SATURATION_RATE * 9 / 10;
+        node.killProcess();
+        runLoad(rate, 30);
+
+        node.startProcess();
+        for (int second = 0; second < 30 && countLeaderships(node) < PARTITION_COUNT / 3; second++) {
+            runLoad(rate, 1);
+        }
+
+        assertThat(countLeaderships(node)).isEqualTo(PARTITION_COUNT / 3);
+    }
+
+    private long countLeaderships(SimulatedNode node) {
+        return cluster.getGroups().stream()
+                .flatMap(group -> cluster.findLeader(group).stream())
+                .filter(leader -> leader.node() == node)
+                .count();
+    }
+
+    private List<Operation> runLoad(int writesPerSecond, int durationSeconds) {
+        return runLoad(
+                writesPerSecond, durationSeconds, () -> scheduler.getRandom().nextInt(KEY_COUNT));
+    }
+
+    /** Returns a list that receives each operation when it completes, which may be after this call. */
+    private List<Operation> runLoad(int writesPerSecond, int durationSeconds, IntSupplier keyIndexes) {
+        var operations = new ArrayList<Operation>();
+        var update = new Update.Put(0, new byte[100]);
+        for (int count = 0; count < writesPerSecond * durationSeconds; count++) {
+            sendRequest(new Request.Write(createKey(keyIndexes.getAsInt()), update, Condition.NONE), operations::add);
+            scheduler.runFor(Duration.ofSeconds(1).dividedBy(writesPerSecond));
+        }
+        return operations;
+    }
+
+    private void sendRequest(Request request, Consumer<Operation> listener) {
+        long startNanos = scheduler.getNowNanos();
+        Consumer<Response> callback = response ->
+                listener.accept(new Operation(Site.EAST, request, startNanos, scheduler.getNowNanos(), response));
+        var group = cluster.getGroup(Site.EAST, request.key());
+        cluster.findLeader(group)
+                .ifPresent(leader -> leader.process()
+                        .queueInput(group.partition(), 0, shard -> shard.submitRequest(request, callback)));
+    }
+
+    private static boolean isWritten(Operation operation) {
+        return operation.response() instanceof Response.Written;
+    }
+
+    private static int countWritten(List<Operation> operations) {
+        return (int) operations.stream().filter(SaturatedSiteTest::isWritten).count();
+    }
+
+    private static Duration getMaxLatency(List<Operation> operations) {
+        return Duration.ofNanos(operations.stream()
+                .mapToLong(operation -> operation.endNanos() - operation.startNanos())
+                .max()
+                .orElseThrow());
+    }
+}
