@@ -12,6 +12,7 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.storage.keyvalue.KeySpace;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,10 +110,9 @@ class ReplicaReplacementTest {
     @Test
     void boundsWalBesidePartitionWithoutIntactReplica() {
         putDocuments(200, true);
-        cluster.getNodes(EAST)
-                .forEach(node -> getReplica(node).getShard().getRaft().reportDamage(group.partition(), "test"));
-        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        byte[] headerKey = new KeySpace(group.partition(), KeySpace.PARTITION_STATE).getStartKey();
         cluster.getNodes(EAST).forEach(SimulatedNode::cutPower);
+        cluster.getNodes(EAST).forEach(node -> node.getDisks().engine().store().damageValue(headerKey));
         cluster.getNodes(EAST).forEach(SimulatedNode::startProcess);
         cluster.getScheduler().runFor(Duration.ofSeconds(5));
         var expectedStatus = getReplica(staleNode).getRaftStatus();
