@@ -2,6 +2,7 @@ package io.twinsite.server.peer;
 
 import io.netty.handler.ssl.SslContext;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ReplicaLayout;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
@@ -26,9 +27,12 @@ public record PeerIdentity(
 
     public static PeerIdentity fromConfig(NodeConfig config, Credentials credentials, ClusterVersion clusterVersion) {
         TlsFiles tls = config.tls();
+        // Releases 0.1.0 and 0.1.1 know only the disjoint layout, and do not name it.
+        String layout =
+                config.getInitialReplicaLayout() == ReplicaLayout.DISJOINT ? "" : " initial_replica_layout=overlapping";
         return new PeerIdentity(
                 ClusterMembers.toNodeId(config.name()),
-                "cluster_id=%s partition_count=%d".formatted(config.clusterId(), config.partitionCount()),
+                "cluster_id=%s partition_count=%d%s".formatted(config.clusterId(), config.partitionCount(), layout),
                 config.shardCount(),
                 clusterVersion,
                 credentials.peerSecret().getBytes(StandardCharsets.UTF_8),
