@@ -1,11 +1,11 @@
-import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.model.Key;
 import io.twinsite.model.ReplicaLayout;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
-import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.compression.CompressionSettings;
+import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.simulation.cluster.ClusterSettings;

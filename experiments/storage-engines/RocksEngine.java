@@ -41,10 +41,10 @@ public final class RocksEngine implements StorageEngine {
                 }
             }
         };
-        var snapshotFiles = new SnapshotFiles(
-                new SegmentDirectory(directory), EngineClock.SYSTEM, Runnable::run);
+        var snapshotFiles = new SnapshotFiles(new SegmentDirectory(directory), EngineClock.SYSTEM, Runnable::run);
         shards = IntStream.range(0, options.shardCount())
-                .mapToObj(index -> new BufferedShard(index, options, store, KeyValueDocuments::new, flushThreads, snapshotFiles))
+                .mapToObj(index ->
+                        new BufferedShard(index, options, store, KeyValueDocuments::new, flushThreads, snapshotFiles))
                 .toList();
     }
 
