@@ -13,6 +13,7 @@ import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.server.peer.Sockets;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A bound server socket. Binding comes before recovery, so that a port in use is reported at once. */
 final class ListeningPort {
@@ -33,6 +34,11 @@ final class ListeningPort {
                     .formatted(configKey, address, bind.cause().getMessage()));
         }
         serverChannel = bind.channel();
+    }
+
+    /** Refuses new connections. The accepted ones stay open. */
+    void close() {
+        serverChannel.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
     }
 
     /** Starts accepting, and assigns connections to {@code connectionLoops} in turn. */

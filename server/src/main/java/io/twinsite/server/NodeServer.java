@@ -10,6 +10,7 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
 import io.twinsite.server.health.HealthService;
+import io.twinsite.server.http.OpenRequests;
 import io.twinsite.server.kv.KvChannelInitializer;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.peer.ClusterMembers;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Assembles and starts a node.
  *
- * <p>Before it exits, a node only hands over its leaderships. Everything that it acknowledged is in the write-ahead log, so every exit is treated as
+ * <p>Before it exits, a node only hands over its leaderships and answers its clients. Everything that it acknowledged is in the write-ahead log, so every exit is treated as
  * a crash, and every start as a recovery.
  */
 final class NodeServer {
@@ -112,8 +113,10 @@ final class NodeServer {
         List<EventLoop> shardLoops =
                 runners.stream().map(ShardRunner::getEventLoop).toList();
         kvPort.acceptConnections(shardLoops, new KvChannelInitializer(services, shardLoops));
-        httpPort.acceptConnections(
-                List.of(Sockets.createEventLoop("http")), HttpApi.createChannelInitializer(services, membership));
+        var httpInitializer = HttpApi.createChannelInitializer(services, membership);
+        httpPort.acceptConnections(List.of(Sockets.createEventLoop("http")), httpInitializer);
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> stopNode(membership, httpInitializer.getOpenRequests()), "shutdown"));
         new VersionNegotiator(services).startNegotiation();
         var lanes = new ArrayList<PeerChannel>();
         lanes.add(services.rpc().getPeerChannel());
@@ -125,6 +128,12 @@ final class NodeServer {
                 0,
                 THREAD_SCAN_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
+    }
+
+    private void stopNode(MembershipService membership, OpenRequests httpRequests) {
+        httpPort.close();
+        httpRequests.disableKeepAlive();
+        membership.drainBeforeExit(httpRequests::hasOpenRequests);
     }
 
     private void startShards() {

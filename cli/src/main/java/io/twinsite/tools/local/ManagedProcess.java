@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /** A daemon process with a PID file and a log file. */
 public final class ManagedProcess {
-    private static final Duration GRACEFUL_EXIT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration GRACEFUL_EXIT_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_BYTES = 6000;
 

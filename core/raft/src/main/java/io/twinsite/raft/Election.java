@@ -26,6 +26,7 @@ final class Election {
     private long deadlineMillis;
     private long votedTerm;
     private int votesSinceLastLeader;
+    private boolean isHandover;
 
     Election(Replica replica, Recovery recovery, Runnable onElected) {
         this.replica = replica;
@@ -54,12 +55,18 @@ final class Election {
                 && replica.log.hasEntry(replica.getMemberships().committed().position());
     }
 
+    /** Returns whether the last leader named a successor whose campaign has not timed out. */
+    boolean isHandover() {
+        return isHandover;
+    }
+
     void onLeaderKnown() {
         phase = Phase.IDLE;
         votesSinceLastLeader = 0;
     }
 
     void onLeaderLost(int successorId) {
+        isHandover = successorId != 0;
         if (successorId == 0) {
             schedulePreVote();
         } else if (successorId == shard.nodeId && canCampaign()) {
@@ -95,6 +102,7 @@ final class Election {
         if (shard.getNowMillis() < deadlineMillis) {
             return;
         }
+        isHandover = false;
         phase = Phase.IDLE;
         setRandomDeadline(shard.settings.getHeartbeatIntervalMillis());
         if (canCampaign()) {

@@ -103,6 +103,10 @@ final class StatusReporter {
     }
 
     private static Diagnosis diagnoseElection(RaftGroup group) {
+        // Followers that have had no reason to contact each other count as unreachable below.
+        if (group.election.isHandover()) {
+            return new Diagnosis(BlockedCause.ELECTION_IN_PROGRESS, List.of());
+        }
         ReportTable reports = group.recovery.reports;
         Membership membership = group.replica.getMemberships().getLatest();
         List<Integer> unavailableVoters = membership.voters().stream()

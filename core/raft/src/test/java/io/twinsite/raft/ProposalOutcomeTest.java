@@ -12,7 +12,7 @@ class ProposalOutcomeTest {
     private static final int ENTRY_CACHE_BYTES = 50_000;
 
     private final SimulatedCluster cluster =
-            SimulatedCluster.startConverged(3, new RaftSettings(1, 500, 4 << 20, ENTRY_CACHE_BYTES, 256, 1, 10_000));
+            SimulatedCluster.startConverged(5, new RaftSettings(1, 500, 4 << 20, ENTRY_CACHE_BYTES, 256, 1, 10_000));
     private final SimulatedNode firstLeader = cluster.getNode(1);
 
     @Test
@@ -37,6 +37,29 @@ class ProposalOutcomeTest {
         healAndConverge();
 
         assertThat(outcomes).extracting(Supplier::get).containsOnly(ProposalOutcome.DISCARDED);
+    }
+
+    @Test
+    void doesNotTakeLocalTruncationAsProof() {
+        cluster.waitUntil(() -> cluster.advanceMembership(0, Membership.ofVoters(List.of(1, 2, 3, 4, 5), 1)));
+        cluster.waitUntilConverged();
+        connectOnly(1, List.of(2));
+        var outcome = proposeAndWatch();
+        long proposalTerm = cluster.getStatus(1, 0).term();
+        cluster.loop.advanceTime(20);
+
+        cluster.network.dropFilter = message -> message instanceof Message.Append;
+        connectOnly(3, List.of(4, 5));
+        cluster.waitUntil(() -> cluster.getStatus(3, 0).role() == GroupStatus.Role.LEADER);
+        connectOnly(3, List.of(1));
+        cluster.network.dropFilter = _ -> false;
+        cluster.waitUntil(() -> cluster.getStatus(1, 0).lastTerm() > proposalTerm);
+        assertThat(outcome.get()).isEqualTo(ProposalOutcome.PENDING);
+
+        connectOnly(2, List.of(4, 5));
+        cluster.waitUntil(() -> cluster.findLeaderId(0) == 2);
+        healAndConverge();
+        assertThat(outcome.get()).isEqualTo(ProposalOutcome.COMMITTED);
     }
 
     @Test
@@ -72,8 +95,8 @@ class ProposalOutcomeTest {
                 .isGreaterThan(cluster.getStatus(1, 0).lastIndex());
         cluster.waitUntilConverged();
 
-        assertThat(cluster.nodes)
-                .allMatch(node -> cluster.getValues(node.nodeId, 0).contains(value));
+        assertThat(SimulatedCluster.INITIAL_VOTERS)
+                .allMatch(nodeId -> cluster.getValues(nodeId, 0).contains(value));
     }
 
     @Test
@@ -102,6 +125,19 @@ class ProposalOutcomeTest {
     private Supplier<ProposalOutcome> proposeAndWatch() {
         cluster.tryProposeValue(0);
         return firstLeader.stateMachines.get(0).watchLastProposal();
+    }
+
+    /** Cuts every link except those between {@code nodeId} and {@code peerIds}. */
+    private void connectOnly(int nodeId, List<Integer> peerIds) {
+        cluster.network.healLinks();
+        for (var sender : cluster.nodes) {
+            for (var receiver : cluster.nodes) {
+                List<Integer> ends = List.of(sender.nodeId, receiver.nodeId);
+                if (!ends.contains(nodeId) || ends.stream().noneMatch(peerIds::contains)) {
+                    cluster.network.cutLink(sender.nodeId, receiver.nodeId);
+                }
+            }
+        }
     }
 
     private void waitForSuccessor() {

@@ -13,6 +13,8 @@ public enum FrameKind {
     SPACE_REPORT(6),
     RECORD_REPAIR(7),
     RANGE_REPAIR(8),
+    REPLY_BATCH(20),
+    HANDOVER_LEASE(21),
     RUNNING_TIME(9),
     HEALTH_PROBE(30);
 

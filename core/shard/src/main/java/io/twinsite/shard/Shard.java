@@ -26,6 +26,9 @@ import io.twinsite.scheduler.WorkClass;
 import io.twinsite.shard.admission.AdmissionController;
 import io.twinsite.shard.clock.ClockExchange;
 import io.twinsite.shard.clock.SiteClock;
+import io.twinsite.shard.handover.HandoverLeases;
+import io.twinsite.shard.handover.ReplyForwarder;
+import io.twinsite.shard.handover.ShardActivity;
 import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.repair.RangeRepairer;
 import io.twinsite.shard.repair.RecordRepairer;
@@ -77,6 +80,8 @@ public final class Shard implements AutoCloseable {
     private final DamageBarrier damageBarrier;
     private final RequestExecutor requestExecutor;
     private final AdmissionController admission;
+    private final ReplyForwarder replyForwarder;
+    private final HandoverLeases handoverLeases;
     private final SalvageStore salvageStore;
     private IntFunction<List<Integer>> holderFinder = _ -> List.of();
     private boolean isDrained;
@@ -120,6 +125,13 @@ public final class Shard implements AutoCloseable {
                         frame,
                         frame.length),
                 partition -> findRemoteLeader(environment.leaders(), partition));
+        replyForwarder = new ReplyForwarder(settings.self(), storeContext, peerShards);
+        handoverLeases = new HandoverLeases(
+                settings.self(),
+                storeContext,
+                peerShards,
+                environment.leaders().getRetainedNodes(),
+                this::hasUnansweredRequests);
         raft = new MultiRaft(
                 settings.self().number(),
                 id,
@@ -164,6 +176,7 @@ public final class Shard implements AutoCloseable {
         announcer.setMembers(members);
         clockExchange.setMembers(members);
         siteSpace.setMembers(members);
+        handoverLeases.setMembers(members);
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */
@@ -193,6 +206,10 @@ public final class Shard implements AutoCloseable {
             siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
         } else if (kind == FrameKind.RANGE_REPAIR && isSameSite) {
             damageBarrier.runStep(() -> rangeRepairer.receiveFrame(sender, buffer, length));
+        } else if (kind == FrameKind.REPLY_BATCH && isSameSite) {
+            replyForwarder.receiveFrame(sender, buffer, length);
+        } else if (kind == FrameKind.HANDOVER_LEASE && isSameSite) {
+            handoverLeases.receiveRequest(sender, buffer, length);
         } else if (kind == FrameKind.RECORD_REPAIR) {
             damageBarrier.runStep(() -> recordRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
@@ -222,12 +239,14 @@ public final class Shard implements AutoCloseable {
     public void onPeerConnected(NodeId peer, int peerShardCount) {
         peerShards.recordShardCount(peer, peerShardCount);
         clockExchange.sendRunningTime(peer);
+        handoverLeases.onPeerConnected(peer);
         announcer.sendAnnouncement(peer);
     }
 
     public void onPeerDisconnected(NodeId peer) {
         if (peer.site() == settings.self().site()) {
             raft.onPeerDisconnected(peer.number());
+            handoverLeases.endLease(peer.number());
         }
     }
 
@@ -252,6 +271,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier.runStep(storeContext::tick);
         damageBarrier.runStep(replicator::tick);
         announcer.tick();
+        handoverLeases.tick();
         damageBarrier.runStep(recordRepairer::tick);
         damageBarrier.runStep(rangeRepairer::tick);
         if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
@@ -296,6 +316,13 @@ public final class Shard implements AutoCloseable {
 
     public AdmissionController getAdmission() {
         return admission;
+    }
+
+    public ShardActivity getActivity() {
+        return new ShardActivity(
+                getPartitions().stream().filter(Partition::isLeader).count(),
+                admission.getRequestCount(),
+                hasUnansweredRequests() || replyForwarder.hasUndeliveredReplies());
     }
 
     public MultiRaft getRaft() {
@@ -395,6 +422,7 @@ public final class Shard implements AutoCloseable {
         @Override
         public void onLeaderChanged(int groupId, int leaderId, long term) {
             announcer.recordLeader(groupId, leaderId, term);
+            handoverLeases.recordLeadership(groupId, leaderId == settings.self().number());
             replicator.stopPartition(groupId);
             Partition partition = partitions[groupId];
             if (partition != null && partition.isLeader()) {
@@ -404,6 +432,10 @@ public final class Shard implements AutoCloseable {
                         new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
             }
         }
+    }
+
+    private boolean hasUnansweredRequests() {
+        return admission.hasUnansweredRequests();
     }
 
     private int findRemoteLeader(LeaderDirectory leaders, int partition) {

@@ -63,6 +63,10 @@ final class CheckedWriters implements AutoCloseable {
         System.out.printf("write_count=%d, ambiguous_count=%d%n", writeCount.get(), ambiguousValues.size());
     }
 
+    int getAmbiguousCount() {
+        return ambiguousValues.size();
+    }
+
     @Override
     public void close() {
         isStopped = true;

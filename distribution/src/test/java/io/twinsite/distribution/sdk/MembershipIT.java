@@ -33,15 +33,16 @@ class MembershipIT {
                         .stderr())
                 .contains("at least 3 racks");
 
-        try (var writers = new CheckedWriters(SDK.getCollection("east"))) {
+        try (var clients = new HandoverClients(CLUSTER, SDK, "east")) {
             NodePlacement added = changeNode("add-node", "east-4");
-            writers.waitForWrites();
-            NodePlacement removed = changeNode("remove-node", "east-1");
+            clients.assertQueuedWritesAreAnswered(
+                    "east-1",
+                    () -> assertThat(changeNode("remove-node", "east-1").state())
+                            .isEqualTo(MemberState.REMOVED));
 
             assertThat(added.replicaCount()).isBetween(11, 12);
-            assertThat(removed.state()).isEqualTo(MemberState.REMOVED);
             assertThat(readNode("east-4").replicaCount()).isEqualTo(16);
-            writers.assertNothingLost(CLUSTER);
+            clients.assertEveryOutcomeKnown();
         }
 
         CLUSTER.getLocalCluster().kill();

@@ -23,24 +23,29 @@ class RollingRestartIT {
 
     @Test
     void failsNoWriteWhileEachNodeOfSiteRestartsWithAnotherShardCount() {
-        try (var writers = new CheckedWriters(SDK.getCollection("east"))) {
+        try (var clients = new HandoverClients(CLUSTER, SDK, "east")) {
             List<Integer> shardCounts = List.of(4, NodeConfig.AUTOMATIC_SHARD_COUNT, 3);
             for (int index = 0; index < shardCounts.size(); index++) {
                 String name = "east-" + (index + 1);
                 CLUSTER.runTwinsite("cluster", "ok-to-stop", name, "--wait=60s").assertSuccess();
-                CLUSTER.getNode(name).stop();
+                clients.assertQueuedWritesAreAnswered(name, CLUSTER.getNode(name)::stop);
                 Path configFile = CLUSTER.getLocalCluster().getDirectory().resolve(name, "node.json");
                 ConfigFiles.write(configFile, NodeConfig.read(configFile).withShardCount(shardCounts.get(index)));
                 CLUSTER.startNodes(name);
             }
 
-            writers.assertNothingLost(CLUSTER);
+            clients.assertEveryOutcomeKnown();
         }
     }
 
     @Test
     void drainSurvivesRestartAndSecondStopIsRefused() {
-        CLUSTER.runTwinsite("cluster", "drain", "west-2").assertSuccess();
+        try (var clients = new HandoverClients(CLUSTER, SDK, "west")) {
+            clients.assertQueuedWritesAreAnswered(
+                    "west-2",
+                    () -> CLUSTER.runTwinsite("cluster", "drain", "west-2").assertSuccess());
+            clients.assertEveryOutcomeKnown();
+        }
         CLUSTER.getNode("west-2").kill();
 
         assertThat(CLUSTER.runTwinsite("cluster", "ok-to-stop", "west-3")

@@ -148,11 +148,12 @@ public final class LeaderRouter {
             throw new RpcException("no leader is known", false);
         }
         return procedure.callNode(
-                leader, argument, policy.callTimeout(), reply -> awaitWhileLeader(reply, leader, partitions));
+                leader, argument, policy.callTimeout(), reply -> awaitWhileLeader(reply, leader, partitions, policy));
     }
 
     // A paused node keeps its connections open. Once it is deposed, it gets one more interval to answer.
-    private byte[] awaitWhileLeader(CompletableFuture<byte[]> reply, NodeId leader, List<Integer> partitions) {
+    private byte[] awaitWhileLeader(
+            CompletableFuture<byte[]> reply, NodeId leader, List<Integer> partitions, Policy policy) {
         // The directory says nothing about a leader that only a peer named.
         boolean wasListed = isListedAsLeader(leader, partitions);
         boolean isDeposed = false;
@@ -160,7 +161,11 @@ public final class LeaderRouter {
             if (isDeposed) {
                 throw new RpcException(leader + " lost leadership and did not answer", true);
             }
-            isDeposed = wasListed && !isListedAsLeader(leader, partitions);
+            // A live node answers a write that waits behind a lock even after it has handed the partition over.
+            boolean mayStillAnswer = !policy.isIdempotent()
+                    && leader.site() == getLocalSite()
+                    && services.leaders().isServingClients(leader.number());
+            isDeposed = wasListed && !mayStillAnswer && !isListedAsLeader(leader, partitions);
         }
         return Blocking.awaitResult(reply);
     }

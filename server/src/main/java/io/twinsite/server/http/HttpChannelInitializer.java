@@ -26,6 +26,7 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
     private final BufferBudget budget;
     private final Semaphore connectionPermits;
     private final Duration transferTimeout;
+    private final OpenRequests openRequests = new OpenRequests();
 
     public HttpChannelInitializer(
             List<Route> routes, Authenticator authenticator, @Nullable SslContext tlsContext, HttpLimits limits) {
@@ -34,6 +35,10 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
         this.budget = limits.createBudget();
         this.connectionPermits = new Semaphore(limits.maxConnectionCount());
         this.transferTimeout = limits.transferTimeout();
+    }
+
+    public OpenRequests getOpenRequests() {
+        return openRequests;
     }
 
     @Override
@@ -53,6 +58,6 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
                 .addLast(
                         new WriteTimeoutHandler(transferTimeout.toMillis(), TimeUnit.MILLISECONDS),
                         new HttpServerCodec(decoderConfig),
-                        new HttpConnection(channel, router, budget, transferTimeout));
+                        new HttpConnection(channel, router, budget, transferTimeout, openRequests));
     }
 }

@@ -44,12 +44,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final BufferBudget.Account account;
     private final Duration transferTimeout;
     private final ResponseWriter responseWriter;
+    private final OpenRequests openRequests;
     private final Queue<HttpObject> pendingMessages = new ArrayDeque<>();
     private @Nullable Upload upload;
     private @Nullable Future<?> readTimeout;
     private boolean isResponding;
 
-    HttpConnection(Channel channel, RequestRouter router, BufferBudget budget, Duration transferTimeout) {
+    HttpConnection(
+            Channel channel,
+            RequestRouter router,
+            BufferBudget budget,
+            Duration transferTimeout,
+            OpenRequests openRequests) {
+        this.openRequests = openRequests;
         this.channel = channel;
         this.router = router;
         this.account = budget.openAccount();
@@ -70,6 +77,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        openRequests.removeConnection(this);
         cancelReadTimeout();
         discardUpload();
         pendingMessages.forEach(ReferenceCountUtil::release);
@@ -102,6 +110,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startRequest(HttpRequest request) {
+        openRequests.addConnection(this);
         if (request.decoderResult().isFailure()) {
             rejectRequest(request, ApiResponse.ofProblem(abortMalformedRequest(request, request)));
             return;
@@ -173,7 +182,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Thread.startVirtualThread(() -> {
             boolean keepAlive = false;
             try {
-                keepAlive = responseWriter.writeResponse(request, responseSupplier.get());
+                keepAlive = writeResponse(request, responseSupplier.get());
             } catch (RuntimeException exception) {
                 LOG.debug(
                         "HTTP response was truncated: {}",
@@ -184,7 +193,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
     }
 
+    private boolean writeResponse(HttpRequest request, ApiResponse response) {
+        if (!openRequests.isKeepAliveEnabled()) {
+            HttpUtil.setKeepAlive(request, false);
+        }
+        if (response.streamer() != null) {
+            // A change feed may never end, and its client resumes at another node.
+            openRequests.removeConnection(this);
+        }
+        return responseWriter.writeResponse(request, response);
+    }
+
     private void finishResponse() {
+        openRequests.removeConnection(this);
         if (channel.isActive()) {
             isResponding = false;
             restartReadTimeout();

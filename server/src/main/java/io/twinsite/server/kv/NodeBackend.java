@@ -32,24 +32,25 @@ record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoo
 
     @Override
     public MapRevision getMapRevision() {
-        return services.leaders().getRevision();
+        return services.leaders().toClientRevision(services.leaders().getRevision());
     }
 
     /**
      * A failed node becomes passive with the loss of its last partition. The SDKs then stop polling it, and cancel the
-     * requests in flight to it instead of waiting for their timeout.
+     * requests in flight to it instead of waiting for their timeout. A live node is retained until it has answered them.
      */
     @Override
     public ClusterMap createClusterMap() {
         LeaderMap leaderMap = services.leaders().getLeaderMap();
+        MapRevision revision = services.leaders().toClientRevision(leaderMap.revision());
         List<Member> members = services.members().getMembers(services.self().site());
-        List<Member> leadingMembers = selectLeadingMembers(members, leaderMap);
+        List<Member> activeMembers = selectActiveMembers(members, leaderMap);
         List<Integer> nodeNumbers =
-                leadingMembers.stream().map(member -> member.name().number()).toList();
+                activeMembers.stream().map(member -> member.name().number()).toList();
         return new ClusterMap(
-                leaderMap.revision(),
+                revision,
                 services.config().tls() != null,
-                leadingMembers.stream().map(NodeBackend::toMapNode).toList(),
+                activeMembers.stream().map(NodeBackend::toMapNode).toList(),
                 members.stream()
                         .filter(member -> !nodeNumbers.contains(member.name().number()))
                         .map(NodeBackend::toMapNode)
@@ -63,13 +64,16 @@ record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoo
     }
 
     /** Returns this node while no leader is known, so that a client can poll it. */
-    private List<Member> selectLeadingMembers(List<Member> members, LeaderMap leaderMap) {
+    private List<Member> selectActiveMembers(List<Member> members, LeaderMap leaderMap) {
         var leaderNumbers = new BitSet();
         Arrays.stream(leaderMap.leaders()).forEach(leaderNumbers::set);
-        List<Member> leadingMembers = members.stream()
-                .filter(member -> leaderNumbers.get(member.name().number()))
+        List<Member> activeMembers = members.stream()
+                .filter(member -> leaderNumbers.get(member.name().number())
+                        || services.leaders()
+                                .getRetainedNodes()
+                                .containsNode(member.name().number()))
                 .toList();
-        return leadingMembers.isEmpty() ? List.of(services.config().getSelf()) : leadingMembers;
+        return activeMembers.isEmpty() ? List.of(services.config().getSelf()) : activeMembers;
     }
 
     private static ClusterMap.Node toMapNode(Member member) {

@@ -1,24 +1,19 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.server.gateway.Blocking;
-import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.shard.ShardGroup;
-import java.time.Duration;
+import io.twinsite.shard.Shard;
+import io.twinsite.shard.handover.ExitCondition;
+import io.twinsite.shard.handover.ShardActivity;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Hands this node's leaderships over while it is drained, and before it exits. Thread-safe. */
 final class LeadershipDrain {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipDrain.class);
-    private static final Duration MAX_EXIT_DELAY = Duration.ofSeconds(4);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-
-    /**
-     * How long the node stays after its last handover. Clients learn the new leaders meanwhile, and a node that has no
-     * successors, as when the whole site stops, waits no longer than this.
-     */
-    private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
 
     private final ShardGroup shards;
     private boolean isExiting;
@@ -33,35 +28,25 @@ final class LeadershipDrain {
         }
     }
 
-    void drainBeforeExit() {
+    void drainBeforeExit(BooleanSupplier hasOpenRequests) {
         synchronized (this) {
             setDrained(true);
             isExiting = true;
         }
         Blocking.awaitCompletion(
-                CompletableFuture.runAsync(this::waitForHandovers, Thread::startVirtualThread), MAX_EXIT_DELAY);
+                CompletableFuture.runAsync(() -> waitForExitCondition(hasOpenRequests), Thread::startVirtualThread),
+                ExitCondition.MAX_EXIT_DELAY);
     }
 
-    private void waitForHandovers() {
-        long leaderCount = countLeaderships();
-        var quietDeadline = Deadline.fromNow(QUIET_PERIOD);
-        while (!quietDeadline.hasExpired()) {
-            Blocking.sleepFor(POLL_INTERVAL);
-            long previousCount = leaderCount;
-            leaderCount = countLeaderships();
-            if (leaderCount < previousCount) {
-                quietDeadline = Deadline.fromNow(QUIET_PERIOD);
-            }
-        }
-        LOG.info("stopping: remaining_leader_count={}", leaderCount);
-    }
-
-    private long countLeaderships() {
-        return Blocking.awaitResult(shards.callAllShards(shard -> shard.getPartitions().stream()
-                        .filter(partition -> partition.isLeader())
-                        .count()))
-                .stream()
-                .mapToLong(Long::longValue)
-                .sum();
+    private void waitForExitCondition(BooleanSupplier hasOpenRequests) {
+        var condition = new ExitCondition(System.nanoTime());
+        List<ShardActivity> activities;
+        do {
+            Blocking.sleepFor(ExitCondition.POLL_INTERVAL);
+            activities = Blocking.awaitResult(shards.callAllShards(Shard::getActivity));
+        } while (!condition.pollCondition(System.nanoTime(), activities, hasOpenRequests.getAsBoolean()));
+        LOG.info(
+                "stopping: remaining_leader_count={}",
+                activities.stream().mapToLong(ShardActivity::leaderCount).sum());
     }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,11 @@ public final class MembershipService {
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
         startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
         startLoop("placement", placement::executePlanIfDue);
-        Runtime.getRuntime().addShutdownHook(new Thread(drain::drainBeforeExit, "leadership-drain"));
+    }
+
+    /** Hands over the leaderships, and blocks until the accepted requests are answered. */
+    public void drainBeforeExit(BooleanSupplier hasOpenRequests) {
+        drain.drainBeforeExit(hasOpenRequests);
     }
 
     private void applyTable() {

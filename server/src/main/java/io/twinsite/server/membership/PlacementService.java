@@ -24,6 +24,7 @@ final class PlacementService {
     private final ReplicaControl control;
     private final PlacementCoordinator coordinator;
     private boolean isChanging;
+    private List<Integer> evacuatedNodes = List.of();
 
     PlacementService(NodeServices services, MemberRegistry registry, ReplicaControl control) {
         this.services = services;
@@ -50,6 +51,7 @@ final class PlacementService {
                 .map(NodeId::number)
                 .collect(Collectors.toCollection(TreeSet::new));
         if (!coordinator.pollPlanDue(connectedNodes)) {
+            completeRemovals();
             return;
         }
         Plan plan = coordinator.createPlan(control.collectReplicas());
@@ -58,7 +60,16 @@ final class PlacementService {
             LOG.info("placement {}", isChanging ? "is changing" : "has settled");
         }
         control.executeOrders(plan.orders()).forEach(error -> LOG.warn("a placement step will be repeated: {}", error));
-        plan.evacuatedNodes().forEach(this::completeRemoval);
+        evacuatedNodes = plan.evacuatedNodes();
+        completeRemovals();
+    }
+
+    // Peers and SDKs disconnect from a removed node, so its removal waits until it has answered its queued writes.
+    private void completeRemovals() {
+        var nodesByRetention = evacuatedNodes.stream()
+                .collect(Collectors.partitioningBy(services.leaders().getRetainedNodes()::containsNode));
+        nodesByRetention.getOrDefault(false, List.of()).forEach(this::completeRemoval);
+        evacuatedNodes = nodesByRetention.getOrDefault(true, List.of());
     }
 
     private void completeRemoval(int node) {

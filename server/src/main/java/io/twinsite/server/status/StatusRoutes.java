@@ -20,6 +20,7 @@ import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
+import io.twinsite.shard.handover.Readiness;
 import io.twinsite.shard.routing.LeaderDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class StatusRoutes {
     private final StatusCollector collector;
     private final HealthCollector health;
     private final PrometheusRegistry registry = new PrometheusRegistry();
+    private volatile boolean hasBeenReady;
 
     public StatusRoutes(NodeServices services, StatusCollector collector, HealthCollector health) {
         this.health = health;
@@ -100,19 +102,24 @@ public final class StatusRoutes {
     }
 
     private ApiResponse checkReadiness() {
-        NodeReport report = collector.createLocalReport();
-        long unreadyReplicaCount = report.shards().stream()
-                .mapToLong(shard -> Math.max(shard.blockedGroups().size(), shard.recoveringReplicaCount()))
+        long unreadyReplicaCount = Blocking.awaitResult(
+                        services.shards().callAllShards(shard -> Readiness.listUnreadyReplicas(shard, hasBeenReady)))
+                .stream()
+                .mapToLong(List::size)
                 .sum();
         long unknownLeaderCount = IntStream.of(services.leaders().getLeaderMap().leaders())
                 .filter(leader -> leader == LeaderDirectory.NO_LEADER)
                 .count();
-        if (unreadyReplicaCount > 0 || report.countWaitingReplicas() > 0 || unknownLeaderCount > 0) {
+        if (unreadyReplicaCount > 0 || unknownLeaderCount > 0) {
             throw new ApiException(
                     ProblemCode.UNAVAILABLE,
                     "the node is not ready: unready_replica_count=%d, waiting_replica_count=%d, unknown_leader_count=%d"
-                            .formatted(unreadyReplicaCount, report.countWaitingReplicas(), unknownLeaderCount));
+                            .formatted(
+                                    unreadyReplicaCount,
+                                    collector.createLocalReport().countWaitingReplicas(),
+                                    unknownLeaderCount));
         }
+        hasBeenReady = true;
         return ApiResponse.ofJson(Map.of("status", "ready"));
     }
 

@@ -32,6 +32,10 @@ public final class Simulation {
     private static final int QUIESCENT_CHECK_COUNT = 4;
 
     private static final int NEW_KEY_COUNT = 8;
+
+    /** One seed in this many has planned handovers and no failures. A prime combines them with every profile. */
+    private static final int PLANNED_RUN_PERIOD = 11;
+
     private static final double DEGRADATION_TRIAL_PROBABILITY = 0.06;
 
     private final Scheduler scheduler;
@@ -39,6 +43,7 @@ public final class Simulation {
     private final Invariants invariants;
     private final Workload workload;
     private final FaultInjector faults;
+    private final boolean isPlanned;
     private final Consumer<String> logger;
 
     /**
@@ -61,12 +66,13 @@ public final class Simulation {
         cluster.enableCoordinators();
         var profile = Profile.ofSeed(seed);
         cluster.setCpuSlowdownFactor(profile.getCpuSlowdownFactor());
+        isPlanned = Math.floorMod(seed, PLANNED_RUN_PERIOD) == PLANNED_RUN_PERIOD - 1;
         invariants = new Invariants(cluster);
         cluster.setApplyListener(invariants::onEntriesApplied);
         workload = new Workload(cluster, invariants);
         workload.scheduleBurst(profile);
         faults = new FaultInjector(
-                cluster, invariants::recordDisaster, message -> logger.accept(formatTime() + message));
+                cluster, isPlanned, invariants::recordDisaster, message -> logger.accept(formatTime() + message));
     }
 
     /** Runs {@code seed}; {@code nodesPerSite} is 0 to let the seed choose. {@code logger} gets the settings and faults. */
@@ -90,9 +96,14 @@ public final class Simulation {
 
     private void runPhases() {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
-        boolean hasDegradationTrial = scheduler.drawBoolean(DEGRADATION_TRIAL_PROBABILITY);
+        boolean hasDegradationTrial = !isPlanned && scheduler.drawBoolean(DEGRADATION_TRIAL_PROBABILITY);
         if (hasDegradationTrial) {
             runFor(DegradationTrial.PREPARATION_TIME);
+        }
+        if (isPlanned) {
+            waitUntilQuiescent();
+            invariants.checkPlannedHandovers();
+            workload.enableRetries();
         }
         workload.startRequests();
         runFor(WARM_UP_DURATION);
@@ -104,6 +115,9 @@ public final class Simulation {
 
         faults.healFaults();
         workload.stopRequests();
+        while (faults.isRestartInProgress()) {
+            runFor(CHECK_INTERVAL);
+        }
         waitUntilQuiescent();
         invariants.onQuiescence();
 

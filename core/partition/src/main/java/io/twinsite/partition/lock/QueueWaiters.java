@@ -91,8 +91,7 @@ final class QueueWaiters {
 
     /** Returns whether queued writes hold their reply address, so that another leader can answer them. */
     boolean areAddressesStored() {
-        return replies.isConnectedToSite()
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
 
     void recordLockExpiry(long expiryNanos) {

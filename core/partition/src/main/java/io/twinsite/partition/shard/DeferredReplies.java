@@ -36,10 +36,6 @@ public final class DeferredReplies {
         this.sender = sender;
     }
 
-    public boolean isConnectedToSite() {
-        return nodeNumber != 0;
-    }
-
     public ReplyAddress allocateAddress() {
         return new ReplyAddress(nodeNumber, nextWaiterId++);
     }
@@ -47,10 +43,6 @@ public final class DeferredReplies {
     public void addWaiter(long waiterId, Consumer<Response> callback) {
         callbacksById.put(waiterId, callback);
         admission.addDeferredReplies(1);
-    }
-
-    public boolean hasWaiters() {
-        return !callbacksById.isEmpty();
     }
 
     /** Passes the committed result of a queued write to its client, at this node or another. */

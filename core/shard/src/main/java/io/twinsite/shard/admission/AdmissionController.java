@@ -61,6 +61,8 @@ public final class AdmissionController {
     private final LatencyHistogram delays = new LatencyHistogram();
     private final Runnable startTask = this::startWaitingRequests;
     private long waitingBytes;
+    private long requestCount;
+    private long responseCount;
     private boolean isTaskQueued;
 
     /** A request that has not reached its partition. It runs once its document is in memory. */
@@ -92,6 +94,7 @@ public final class AdmissionController {
 
         @Override
         public void accept(Response response) {
+            responseCount++;
             if (response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
                 host.countEvent(StoreCounter.OVERLOAD_REFUSALS);
             } else if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL) {
@@ -122,6 +125,7 @@ public final class AdmissionController {
 
     /** Requests for one key start in the order of their arrival. {@code callback} runs once. */
     public void submitRequest(Request request, Consumer<Response> callback) {
+        requestCount++;
         var pending = new PendingRequest(request, new CountingCallback(callback));
         if (waitingRequests.isEmpty() && hasCapacity() && workQueue.hasBudget()) {
             startRequest(pending);
@@ -141,6 +145,14 @@ public final class AdmissionController {
                     .removeOldest(pending -> nowNanos - pending.enqueueNanos > MAX_DELAY_NANOS)
                     .forEach(this::startOrRefuseRequest);
         }
+    }
+
+    public long getRequestCount() {
+        return requestCount;
+    }
+
+    public boolean hasUnansweredRequests() {
+        return responseCount < requestCount;
     }
 
     /** Returns the delays of the requests that were queued. Thread-safe. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /**
  * The last known leader of every partition at both sites. Thread-safe; a node's shards share one instance.
@@ -40,6 +41,7 @@ public final class LeaderDirectory {
     private final long[] localChallengeNanos;
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final RetainedNodes retainedNodes = new RetainedNodes(() -> listeners.forEach(Runnable::run));
     private final RevisionTracker revisions;
     private volatile boolean areEpochsEnabled;
     private final AtomicInteger unknownLeaderCount;
@@ -65,6 +67,26 @@ public final class LeaderDirectory {
 
     public MapRevision getRevision() {
         return revisions.getRevision();
+    }
+
+    /**
+     * Returns the revision that clients see for the leaders of {@code revision}. It also rises when the last retained
+     * node leaves the map. The first epoch has no such step, because earlier releases share its counter.
+     */
+    public MapRevision toClientRevision(MapRevision revision) {
+        return revision.epoch() == MapRevision.FIRST_EPOCH
+                ? revision
+                : new MapRevision(revision.epoch(), 2 * revision.counter() + (retainedNodes.isEmpty() ? 1 : 0));
+    }
+
+    public RetainedNodes getRetainedNodes() {
+        return retainedNodes;
+    }
+
+    /** Returns whether a node of this site leads a partition or is retained. Any other node may have failed. */
+    public boolean isServingClients(int nodeNumber) {
+        return IntStream.of(getLeaderMap().leaders()).anyMatch(leader -> leader == nodeNumber)
+                || retainedNodes.containsNode(nodeNumber);
     }
 
     public MapEpochs getEpochs() {

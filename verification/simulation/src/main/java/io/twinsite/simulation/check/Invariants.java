@@ -7,15 +7,18 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Passes every observation to all the checkers. */
 public final class Invariants implements Invariant {
     private final CommitHistory history;
     private final Routing routing;
     private final RecoveryRecords recoveryRecords;
-    private final List<Invariant> invariants;
+    private final SimulatedCluster cluster;
+    private List<Invariant> invariants;
 
     public Invariants(SimulatedCluster cluster) {
+        this.cluster = cluster;
         history = new CommitHistory(cluster.getScheduler());
         routing = new Routing(cluster, history);
         recoveryRecords = new RecoveryRecords(cluster, history);
@@ -39,6 +42,12 @@ public final class Invariants implements Invariant {
     /** Returns whether the leaders have been stable for long enough to check every node's routes. */
     public boolean isRoutingChecked() {
         return routing.isComplete();
+    }
+
+    /** Adds the checks of a run that has planned handovers and no failures. */
+    public void checkPlannedHandovers() {
+        invariants = Stream.concat(invariants.stream(), Stream.of(new PlannedHandovers(cluster)))
+                .toList();
     }
 
     /** Limits the checks to what is still promised after {@code disaster}. */

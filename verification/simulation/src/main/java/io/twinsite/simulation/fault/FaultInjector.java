@@ -8,6 +8,7 @@ import io.twinsite.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 /** Injects overlapping faults. Each run enables a random subset of the kinds, so that rare combinations get dense runs. */
 public final class FaultInjector {
     private static final double DISASTER_RUN_PROBABILITY = 0.2;
+    private static final Set<String> PLANNED_FAULT_NAMES = Set.of("drain_node", "remove_node", "leadership_transfer");
     private static final int BACKUP_COUNT = 3;
     private static final List<Duration> MAX_INTERVALS =
             List.of(Duration.ofMillis(400), Duration.ofSeconds(1), Duration.ofSeconds(3));
@@ -26,14 +28,19 @@ public final class FaultInjector {
     private final Consumer<String> logger;
     private final Backups backups;
     private final DamageOperator damageOperator;
+    private final GracefulStop gracefulStop;
     private final Duration maxInterval;
     private final List<Fault> faults = new ArrayList<>();
     private final SortedMap<Integer, Runnable> undoActions = new TreeMap<>();
     private int injectedCount;
     private boolean isStopped;
 
-    /** {@code disasterListener} runs before a site goes backward as a whole. */
-    public FaultInjector(SimulatedCluster cluster, Consumer<Disaster> disasterListener, Consumer<String> logger) {
+    /**
+     * {@code isPlanned} selects only planned handovers. {@code disasterListener} runs before a site goes backward as a
+     * whole.
+     */
+    public FaultInjector(
+            SimulatedCluster cluster, boolean isPlanned, Consumer<Disaster> disasterListener, Consumer<String> logger) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.logger = logger;
@@ -46,6 +53,12 @@ public final class FaultInjector {
         faults.addAll(new DegradationFaults(cluster).listFaults());
 
         damageOperator = new DamageOperator(cluster, disasterListener);
+        gracefulStop = new GracefulStop(cluster);
+        if (isPlanned) {
+            faults.removeIf(fault -> !PLANNED_FAULT_NAMES.contains(fault.name()));
+            faults.add(new Fault("graceful_stop", gracefulStop::stopNode));
+            return;
+        }
         double enabledShare = scheduler.getRandom().nextDouble(0.15, 0.8);
         faults.removeIf(_ -> !scheduler.drawBoolean(enabledShare));
         if (scheduler.drawBoolean(DISASTER_RUN_PROBABILITY)) {
@@ -66,6 +79,10 @@ public final class FaultInjector {
         isStopped = true;
         damageOperator.scheduleInspection();
         List.copyOf(undoActions.keySet()).forEach(this::undoFault);
+    }
+
+    public boolean isRestartInProgress() {
+        return gracefulStop.isInProgress();
     }
 
     private void injectFault() {

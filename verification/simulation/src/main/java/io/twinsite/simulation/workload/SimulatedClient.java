@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 /** A client that caches the leaders. It reaches nodes that the network has cut off, so deposed leaders get requests. */
 final class SimulatedClient {
     private static final Duration MAX_RESPONSE_DELAY = Duration.ofMillis(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+    private static final Duration SDK_TIMEOUT = Duration.ofMillis(2500);
     private static final double MAP_REFRESH_PROBABILITY = 0.1;
 
     private final SimulatedCluster cluster;
@@ -27,6 +29,8 @@ final class SimulatedClient {
     private final OperationListener listener;
     private final int[] leaderNumbers;
     private final List<PendingRequest> pendingRequests = new ArrayList<>();
+    private int scheduledRetryCount;
+    private boolean retriesRedirects;
 
     private record PendingRequest(Request request, long startNanos, NodeProcess process, Consumer<Response> callback) {}
 
@@ -42,25 +46,60 @@ final class SimulatedClient {
         return site;
     }
 
-    /** Sends {@code request} once. If the node is down, nothing is sent and {@code callback} does not run. */
+    void enableRetries() {
+        retriesRedirects = true;
+    }
+
+    /** Without retries, a request for a node that is down is not sent, and {@code callback} does not run. */
     void sendRequest(Request request, Consumer<Response> callback) {
+        if (retriesRedirects) {
+            sendWithRetries(request, callback, SDK_TIMEOUT.dividedBy(RETRY_INTERVAL));
+        } else {
+            trySendRequest(request, callback);
+        }
+    }
+
+    boolean hasPendingRequests() {
+        failOrphanedRequests();
+        return !pendingRequests.isEmpty() || scheduledRetryCount > 0;
+    }
+
+    // Attempts are counted instead of time, which would include the wait behind a lock.
+    private void sendWithRetries(Request request, Consumer<Response> callback, long remainingAttemptCount) {
+        if (remainingAttemptCount == 0) {
+            throw new AssertionError("a request reached no leader: timeout=%s, site=%s, request=%s"
+                    .formatted(SDK_TIMEOUT, site, request));
+        }
+        Consumer<Response> retryingCallback = response -> {
+            if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
+                scheduledRetryCount++;
+                scheduler.scheduleAfter(RETRY_INTERVAL.toNanos(), () -> {
+                    scheduledRetryCount--;
+                    sendWithRetries(request, callback, remainingAttemptCount - 1);
+                });
+            } else {
+                callback.accept(response);
+            }
+        };
+        if (!trySendRequest(request, retryingCallback)) {
+            retryingCallback.accept(Replies.NOT_LEADER);
+        }
+    }
+
+    private boolean trySendRequest(Request request, Consumer<Response> callback) {
         failOrphanedRequests();
         int partition = request.key().getPartition(leaderNumbers.length);
         var process = selectNode(partition).getProcess();
         if (process == null) {
             leaderNumbers[partition] = LeaderDirectory.NO_LEADER;
-            return;
+            return false;
         }
         var pending = new PendingRequest(request, scheduler.getNowNanos(), process, callback);
         pendingRequests.add(pending);
         listener.onRequestSent(site, request);
         process.queueInput(
                 partition, 0, shard -> shard.submitRequest(request, response -> completeRequest(pending, response)));
-    }
-
-    boolean hasPendingRequests() {
-        failOrphanedRequests();
-        return !pendingRequests.isEmpty();
+        return true;
     }
 
     private void failOrphanedRequests() {

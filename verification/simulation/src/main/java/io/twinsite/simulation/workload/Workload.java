@@ -75,6 +75,11 @@ public final class Workload {
         }
     }
 
+    /** From now on, the run fails unless each request reaches a leader within the timeout of the SDKs. */
+    public void enableRetries() {
+        clients.forEach(SimulatedClient::enableRetries);
+    }
+
     public void startRequests() {
         if (!isStopped) {
             // Low indexes are hot and conflict; high ones are cold, so their tombstones get purged.

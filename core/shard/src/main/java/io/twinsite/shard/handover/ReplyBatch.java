@@ -1,0 +1,73 @@
+package io.twinsite.shard.handover;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Response;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The results of some queued writes of one partition. A batch without replies acknowledges the batch {@code id}. */
+record ReplyBatch(long id, int partition, List<Reply> replies) {
+    /** {@code response} is a {@link Response.Written} or a {@link Response.Failure}. */
+    record Reply(long waiterId, Response response) {}
+
+    static ReplyBatch decode(byte[] buffer, int length) {
+        var reader = new ByteReader(buffer, 0, length);
+        ClusterVersion.requireSupported("reply batch", reader.readByte());
+        long id = reader.readLong();
+        int partition = reader.readVarInt();
+        var replies = new ArrayList<Reply>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            replies.add(new Reply(reader.readLong(), readResponse(reader)));
+        }
+        return new ReplyBatch(id, partition, replies);
+    }
+
+    byte[] encode() {
+        var writer = new ByteWriter();
+        writer.writeByte(ClusterVersion.V2);
+        writer.writeLong(id);
+        writer.writeVarLong(partition);
+        writer.writeVarLong(replies.size());
+        for (var reply : replies) {
+            writer.writeLong(reply.waiterId());
+            writeResponse(reply.response(), writer);
+        }
+        return writer.toByteArray();
+    }
+
+    private static void writeResponse(Response response, ByteWriter writer) {
+        writer.writeBoolean(response instanceof Response.Written);
+        switch (response) {
+            case Response.Written written -> {
+                written.version().writeTo(writer);
+                writer.writeLong(written.cas());
+                written.vector().writeTo(writer);
+            }
+            case Response.Failure failure -> {
+                writer.writeString(failure.code().name());
+                writer.writeString(failure.message());
+                writer.writeInt(failure.editIndex());
+            }
+            default -> throw new IllegalArgumentException("not the result of a queued write: response=" + response);
+        }
+    }
+
+    private static Response readResponse(ByteReader reader) {
+        if (reader.readBoolean()) {
+            return new Response.Written(Version.readFrom(reader), reader.readLong(), VersionVector.readFrom(reader));
+        }
+        String codeName = reader.readString();
+        ErrorCode code = Arrays.stream(ErrorCode.values())
+                .filter(candidate -> candidate.name().equals(codeName))
+                .findFirst()
+                .orElseThrow(() -> new MalformedDataException("unknown error code in a reply: code=" + codeName));
+        return new Response.Failure(code, reader.readString(), reader.readInt());
+    }
+}

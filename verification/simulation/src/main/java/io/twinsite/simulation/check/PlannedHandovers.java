@@ -1,0 +1,49 @@
+package io.twinsite.simulation.check;
+
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.raft.GroupStatus;
+import io.twinsite.shard.NodeId;
+import io.twinsite.shard.handover.Readiness;
+import io.twinsite.simulation.cluster.NodeProcess;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.workload.Operation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+
+/** In a run without failures, no outcome is unknown and a ready process stays ready. */
+final class PlannedHandovers implements Invariant {
+    private final SimulatedCluster cluster;
+    private final Map<NodeId, NodeProcess> readyProcesses = new HashMap<>();
+
+    PlannedHandovers(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void onOperationCompleted(Operation operation) {
+        Violation.checkThat(
+                !operation.hasErrorCode(ErrorCode.AMBIGUOUS),
+                "a planned handover caused an unknown outcome",
+                operation);
+    }
+
+    @Override
+    public void onTimeElapsed(long elapsedNanos) {
+        for (var node : cluster.getNodes()) {
+            var process = node.getProcess();
+            if (process == null) {
+                continue;
+            }
+            boolean hasBeenReady = process.equals(readyProcesses.get(node.getId()));
+            var unreadyReplicas = new ArrayList<GroupStatus>();
+            process.deliverToAllShards(
+                    shard -> unreadyReplicas.addAll(Readiness.listUnreadyReplicas(shard, hasBeenReady)));
+            if (unreadyReplicas.isEmpty()) {
+                readyProcesses.put(node.getId(), process);
+            } else if (hasBeenReady) {
+                throw new Violation("a planned handover made a node unready", node.getId(), unreadyReplicas);
+            }
+        }
+    }
+}
