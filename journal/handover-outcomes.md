@@ -45,3 +45,7 @@ waits for the local sync, so no entry is applied before an earlier reset of the 
   report `QUORUM_UNAVAILABLE` during a handover (2 of 400 seeds).
 - **Some replica has applied every acknowledged write.** The linearizability checker assumed so. A former leader answers
   from its commit index, so the checker now waits for the first replica to apply that index.
+- **Only queued writes outlive a handover.** Large writes can wait seconds for their turn, so the exit and the lease count
+  every unanswered request.
+- **A node without replicas can be removed.** Peers and SDKs then disconnect from it, which failed `MembershipIT`. The
+  removal now waits for the end of its lease.
