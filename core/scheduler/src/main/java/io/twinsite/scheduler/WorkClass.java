@@ -10,11 +10,11 @@ public enum WorkClass {
     /** Client requests, and the log replay of a leader, for which they wait. */
     CLIENT(15, 8_000, 64),
     /** The other site's mutations. */
-    INBOUND_STREAM(10, 1_000, 1),
+    INBOUND_STREAM(5, 1_000, 1),
     /** Log entries and snapshots for a replica that is behind, and the log replay of a follower. */
     CATCH_UP(20, 300, 1),
     /** Purges, merges and scans. */
-    MAINTENANCE(5, 300, 1),
+    MAINTENANCE(10, 300, 1),
     /** The writes that were queued behind a lock, which have a deadline. */
     LOCK_DRAIN(50, 512, 1);
 
