@@ -9,7 +9,7 @@ public final class SimulatedVolume implements Volume {
 
     private final SimulatedNode node;
     private long capacityBytes = Long.MAX_VALUE;
-    private long preallocatedBytes;
+    private long preallocatedBytes; private long maxFreeBytes = Long.MAX_VALUE;
 
     SimulatedVolume(SimulatedNode node) {
         this.node = node;
@@ -20,14 +20,16 @@ public final class SimulatedVolume implements Volume {
         capacityBytes = getUsedBytes() + Math.max(freeBytes, preallocatedBytes);
     }
 
-    public void removeLimit() {
+    /** Like {@link #limitCapacity}, but another program also takes all space that the node frees. */
+public void limitFreeSpace(long freeBytes) { limitCapacity(freeBytes); maxFreeBytes = freeBytes; }
+
+public void removeLimit() { maxFreeBytes = Long.MAX_VALUE;
         capacityBytes = Long.MAX_VALUE;
     }
 
     @Override
     public long getUsableBytes() {
-        return Math.max(0, capacityBytes - preallocatedBytes - (capacityBytes == Long.MAX_VALUE ? 0 : getUsedBytes()));
-    }
+        long freeBytes = capacityBytes - (capacityBytes == Long.MAX_VALUE ? 0 : getUsedBytes()); return Math.max(0, Math.min(freeBytes, maxFreeBytes) - preallocatedBytes);}
 
     @Override
     public long getPreallocatedBytes() {

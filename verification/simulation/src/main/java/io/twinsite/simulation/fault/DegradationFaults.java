@@ -114,7 +114,7 @@ public final class DegradationFaults {
     }
 
     private static Runnable fillDisk(SimulatedNode node) {
-        node.getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() * 2 / 3);
+        node.getVolume().limitFreeSpace(SimulatedVolume.RESERVE.reserveBytes() * 2 / 3);
         return node.getVolume()::removeLimit;
     }
 
