@@ -37,6 +37,8 @@ class LatencyMetricsIT {
 
         Map<String, Double> seconds = fetchSiteSums();
 
+        // No request needs to wait at this rate.
+        assertThat(seconds.remove("admission_queue")).isNotNegative();
         assertThat(seconds)
                 .containsKeys(
                         "read_request",

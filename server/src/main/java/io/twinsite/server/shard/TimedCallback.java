@@ -14,6 +14,7 @@ public abstract class TimedCallback implements RequestCallback {
     private @Nullable ShardLatencies latencies;
     private long arrivalNanos;
     private long loadEndNanos;
+    private boolean isStarted;
 
     protected TimedCallback(Request request) {
         requestStage = switch (request) {
@@ -32,6 +33,9 @@ public abstract class TimedCallback implements RequestCallback {
             long nowNanos = System.nanoTime();
             latencies.recordNanos(requestStage, nowNanos - creationNanos);
             if (requestStage == Stage.WRITE_REQUEST) {
+                if (!isStarted) {
+                    loadEndNanos = nowNanos;
+                }
                 latencies.recordNanos(Stage.WRITE_QUEUE, arrivalNanos - creationNanos);
                 latencies.recordNanos(Stage.WRITE_LOAD, loadEndNanos - arrivalNanos);
                 latencies.recordNanos(Stage.WRITE_COMMIT, nowNanos - loadEndNanos);
@@ -43,11 +47,11 @@ public abstract class TimedCallback implements RequestCallback {
     void recordArrival(ShardLatencies shardLatencies) {
         latencies = shardLatencies;
         arrivalNanos = readStageClock();
-        loadEndNanos = arrivalNanos;
     }
 
     @Override
     public final void onExecutionStarted() {
+        isStarted = true;
         loadEndNanos = readStageClock();
     }
 

@@ -9,7 +9,8 @@ public final class SimulatedVolume implements Volume {
 
     private final SimulatedNode node;
     private long capacityBytes = Long.MAX_VALUE;
-    private long preallocatedBytes; private long maxFreeBytes = Long.MAX_VALUE;
+    private long preallocatedBytes;
+    private long maxFreeBytes = Long.MAX_VALUE;
 
     SimulatedVolume(SimulatedNode node) {
         this.node = node;
@@ -21,15 +22,21 @@ public final class SimulatedVolume implements Volume {
     }
 
     /** Like {@link #limitCapacity}, but another program also takes all space that the node frees. */
-public void limitFreeSpace(long freeBytes) { limitCapacity(freeBytes); maxFreeBytes = freeBytes; }
+    public void limitFreeSpace(long freeBytes) {
+        limitCapacity(freeBytes);
+        maxFreeBytes = freeBytes;
+    }
 
-public void removeLimit() { maxFreeBytes = Long.MAX_VALUE;
+    public void removeLimit() {
+        maxFreeBytes = Long.MAX_VALUE;
         capacityBytes = Long.MAX_VALUE;
     }
 
     @Override
     public long getUsableBytes() {
-        long freeBytes = capacityBytes - (capacityBytes == Long.MAX_VALUE ? 0 : getUsedBytes()); return Math.max(0, Math.min(freeBytes, maxFreeBytes) - preallocatedBytes);}
+        long freeBytes = capacityBytes - (capacityBytes == Long.MAX_VALUE ? 0 : getUsedBytes());
+        return Math.max(0, Math.min(freeBytes, maxFreeBytes) - preallocatedBytes);
+    }
 
     @Override
     public long getPreallocatedBytes() {
