@@ -9,6 +9,7 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,10 @@ public final class Workload {
     private static final int TRANSACTION_CODE_COUNT = 18;
     private static final int MAX_PADDING_BYTES = 12_000;
     private static final int MAX_LARGE_PADDING_BYTES = 1 << 20;
+
+    /** Each fragment takes a commit, so no body may have more than the largest has under the default settings. */
+    private static final int MAX_FRAGMENT_COUNT = Limits.MAX_BODY_BYTES / StoreSettings.DEFAULTS.entryFragmentBytes();
+
     private static final int LARGE_WRITE_COUNT = 4;
     private static final int FLOOD_REQUEST_COUNT = 2_400;
     private static final Duration FLOOD_DURATION = Duration.ofMillis(1_200);
@@ -39,12 +44,16 @@ public final class Workload {
     private final List<Integer> transactionCodes;
     private final Duration maxInterval;
     private final Duration maxLockDuration;
+    private final int maxLargePaddingBytes;
     private int bodyCount;
     private int remainingProbeCount;
     private boolean isStopped;
 
     public Workload(SimulatedCluster cluster, OperationListener listener) {
         scheduler = cluster.getScheduler();
+        maxLargePaddingBytes = Math.min(
+                MAX_LARGE_PADDING_BYTES,
+                MAX_FRAGMENT_COUNT * cluster.getSettings().store().entryFragmentBytes());
         for (var site : Site.values()) {
             for (int count = 0; count < CLIENTS_PER_SITE; count++) {
                 clients.add(new SimulatedClient(cluster, site, listener));
@@ -126,7 +135,7 @@ public final class Workload {
     private void sendLargeWrites() {
         var client = scheduler.pickElement(clients);
         for (int count = 0; count < LARGE_WRITE_COUNT; count++) {
-            var put = createPut(scheduler.getRandom().nextInt(MAX_LARGE_PADDING_BYTES / 4, MAX_LARGE_PADDING_BYTES));
+            var put = createPut(scheduler.getRandom().nextInt(maxLargePaddingBytes / 4, maxLargePaddingBytes));
             client.sendRequest(
                     new Request.Write(keys.get(scheduler.getRandom().nextInt(2)), put, Condition.NONE),
                     response ->
