@@ -52,6 +52,9 @@ A read that follows an effect cannot be repeated, and still blocks; `docs/storag
 records the stack of every read that misses the page cache outside a background task. That found two paths which reading
 the code had not: merges read the bodies that frames no longer load, and the salvage of a backlog read all of it.
 
+Every simulated process starts with an empty page cache, and a seed fails at a blocking read that `BlockingReads` does not
+list. A blocking read of the backlog, put back as a test, failed 7 of 20 seeds.
+
 ## Scans
 
 Replicas scan in hash order, so consecutive documents lie in different segments. Sorting a segment by partition helps only

@@ -11,6 +11,7 @@ public class EventLoop {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowNanos;
     private long eventCount;
+    private int nestingDepth;
 
     private record Event(long timeNanos, long sequence, Runnable action) implements Comparable<Event> {
         @Override
@@ -31,6 +32,11 @@ public class EventLoop {
 
     public long getNowNanos() {
         return nowNanos;
+    }
+
+    /** Returns the number of events that are running or suspended. */
+    int getNestingDepth() {
+        return nestingDepth;
     }
 
     public <T> T pickElement(List<T> elements) {
@@ -56,7 +62,12 @@ public class EventLoop {
         while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {
             var event = events.remove();
             nowNanos = event.timeNanos();
-            event.action().run();
+            nestingDepth++;
+            try {
+                event.action().run();
+            } finally {
+                nestingDepth--;
+            }
         }
         nowNanos = Math.max(nowNanos, endNanos);
     }

@@ -2,6 +2,7 @@ package io.twinsite.storage.memory;
 
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.logstructured.EngineEnvironment;
 import io.twinsite.storage.segment.SegmentDisk;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,12 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     private static final long MAX_PREEMPTION_NANOS = 1_000_000;
     private static final long MAX_WORK_NANOS_PER_CLOCK_READ = 50_000;
 
+    /**
+     * A preempted task resumes only after every task that began meanwhile, so with many nodes the stack would never unwind.
+     * Commits and waits for disk space are preempted at any depth.
+     */
+    private static final int MAX_PREEMPTION_DEPTH = 3;
+
     private final EventLoop loop;
     private final EngineDisks disks;
     private final LongSummaryStatistics backgroundReads = new LongSummaryStatistics();
@@ -38,6 +46,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     private long prefetchCount;
     private @Nullable Path scrubProgressFile;
     private boolean isInTask;
+
     private boolean isStopped;
     private boolean isPaused;
     private boolean isFlushStalled;
@@ -77,8 +86,20 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
 
     /** Empties the page cache of the segments and the store. A read that then misses it is recorded. */
     public void evictPages() {
-        disks.segmentDisk().evictPages(this::recordCacheMiss);
-        disks.store().evictValues(this::recordCacheMiss);
+        evictPages(() -> blockingReads.add(new AssertionError("a shard waited for the disk")));
+    }
+
+    /** Like {@link #evictPages()}, but calls {@code onBlockingRead} during each miss outside a background task. */
+    public void evictPages(Runnable onBlockingRead) {
+        LongConsumer listener = byteCount -> {
+            if (isInTask) {
+                backgroundReads.accept(byteCount);
+            } else {
+                onBlockingRead.run();
+            }
+        };
+        disks.segmentDisk().evictPages(listener);
+        disks.store().evictValues(listener);
     }
 
     /** Returns the sizes of the background tasks' reads of evicted data. */
@@ -107,7 +128,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     @Override
     public SegmentDisk openSegmentDisk() {
         disks.segmentDisk().removeAllMappings();
-        disks.segmentDisk().setWaitListener(this::preemptTask);
+        disks.segmentDisk().setWaitListener(this::preemptTaskIfShallow);
         return disks.segmentDisk();
     }
 
@@ -140,7 +161,11 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
 
     @Override
     public void pause(long durationNanos) {
-        preemptTask();
+        if (durationNanos >= DiskFull.RETRY_INTERVAL_NANOS) {
+            preemptTask();
+        } else {
+            preemptTaskIfShallow();
+        }
     }
 
     @Override
@@ -175,14 +200,6 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         isStopped = true;
     }
 
-    private void recordCacheMiss(long byteCount) {
-        if (isInTask) {
-            backgroundReads.accept(byteCount);
-        } else {
-            blockingReads.add(new AssertionError("a shard waited for the disk: byteCount=" + byteCount));
-        }
-    }
-
     private static void drainQueue(Queue<Runnable> queue) {
         for (; !queue.isEmpty(); queue.remove()) {
             queue.element().run();
@@ -213,6 +230,12 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         }
         if (pendingFailure != null) {
             pendingFailure.run();
+        }
+    }
+
+    private void preemptTaskIfShallow() {
+        if (loop.getNestingDepth() <= MAX_PREEMPTION_DEPTH) {
+            preemptTask();
         }
     }
 

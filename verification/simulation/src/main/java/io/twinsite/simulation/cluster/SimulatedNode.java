@@ -148,6 +148,7 @@ public final class SimulatedNode {
         }
         try {
             process = new NodeProcess(cluster, this);
+            process.getEngineEnvironment().evictPages(BlockingReads::checkRead);
             cluster.connectPeers(this);
         } catch (StorageException failure) {
             // A restored disk or a series of crashes can use up the space that is kept for a start.
