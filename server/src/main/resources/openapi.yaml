@@ -178,6 +178,40 @@ paths:
         "202": { $ref: "#/components/responses/Queued" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/documents/{key}/content:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/IfMatch"
+      - { name: If-None-Match, in: header, description: Requires an absent document., schema: { enum: ["*"] } }
+    put:
+      operationId: putContent
+      summary: Replace the body, the flags and the user attributes in one write
+      description: The request has the versioned binary format that `twinsite load` and `twinsite backup restore` send.
+      x-permission: write
+      requestBody: { required: true, content: { application/octet-stream: {} } }
+      responses:
+        "200": { $ref: "#/components/responses/Written" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/partitions/{partition}/scan:
+    get:
+      operationId: scanPartition
+      summary: Read one page of a partition's documents
+      x-permission: read
+      parameters:
+        - { name: partition, in: path, required: true, schema: { type: integer } }
+        - name: cursor
+          in: query
+          description: The previous page's cursor. That of a last page selects the documents changed since its scan started.
+          schema: { type: string }
+        - { name: key_prefix, in: query, schema: { type: string } }
+        - { name: limit, in: query, description: About how many documents to scan., schema: { type: integer, maximum: 100000 } }
+      responses:
+        "200":
+          description: The versioned binary format that `twinsite backup` and `twinsite export` read.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/conflicts:
     get:
       operationId: listConflicts
@@ -727,6 +761,7 @@ components:
       type: object
       properties:
         complete: { type: boolean }
+        reached_all_partitions: { type: boolean }
         conflict_count: { type: integer, format: int64 }
         discarded_body_count: { type: integer, format: int64 }
         pending_body_count: { type: integer, format: int64 }

@@ -3,11 +3,10 @@ package io.twinsite.tools.cli;
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 import static io.twinsite.tools.terminal.Quantities.formatMillis;
 
-import io.netty.channel.EventLoopGroup;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.tools.ToolException;
-import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.load.BulkLoader;
+import io.twinsite.tools.load.ContentClient;
 import io.twinsite.tools.load.LoadResult;
 import io.twinsite.tools.load.RecordReader;
 import io.twinsite.tools.terminal.ProgressBar;
@@ -16,7 +15,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,9 +31,6 @@ import picocli.CommandLine.Parameters;
         })
 final class LoadCommand implements Callable<Integer> {
     private static final Path STANDARD_INPUT = Path.of("-");
-
-    /** Exceeds the longest time that a write is deferred by a lock. */
-    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
     @Mixin
     private final ClusterOptions clusterOptions = new ClusterOptions();
@@ -73,16 +68,13 @@ final class LoadCommand implements Callable<Integer> {
 
     private LoadResult loadRecords(RecordReader reader, long fileBytes) throws IOException {
         ClusterFile cluster = clusterOptions.readClusterFile();
-        EventLoopGroup eventLoops = KvClient.createEventLoops(1);
-        try (var client = KvClient.connect(eventLoops.next(), cluster, site.resolveSite(clusterOptions));
+        try (var client = new ContentClient(cluster, site.resolveSite(clusterOptions));
                 var progressBar = new ProgressBar()) {
-            var loader = new BulkLoader(request -> client.submitRequest(request, WRITE_TIMEOUT), overwrite);
+            var loader = new BulkLoader(client::sendWrite, overwrite);
             return loader.loadRecords(
                     reader,
                     count -> progressBar.updateProgress(
                             reader.getReadByteCount(), fileBytes, () -> formatCount(count) + " records"));
-        } finally {
-            var _ = eventLoops.shutdownGracefully();
         }
     }
 

@@ -23,6 +23,8 @@ import picocli.CommandLine.ScopeType;
             ImporterCommand.class,
             DocumentCommand.class,
             LoadCommand.class,
+            ExportCommand.class,
+            BackupCommand.class,
             ConflictsCommand.class,
             ReplicationCommand.class,
             ClusterCommand.class,

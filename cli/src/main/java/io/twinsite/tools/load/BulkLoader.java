@@ -1,15 +1,8 @@
 package io.twinsite.tools.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.twinsite.model.Key;
-import io.twinsite.protocol.kv.KvFrame;
-import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.tools.ToolException;
-import io.twinsite.tools.kv.KvRequest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -20,20 +13,16 @@ public final class BulkLoader {
     private static final int MAX_PENDING_COUNT = 4096;
     private static final int MAX_PENDING_BYTES = 32 << 20;
 
-    private record PendingWrite(LoadRecord record, CompletableFuture<KvFrame> response) {}
-
-    private final Function<KvRequest, CompletableFuture<KvFrame>> sender;
-    private final boolean overwrite;
-    private final LinkedHashMap<Key, PendingWrite> pendingWrites = new LinkedHashMap<>();
-    private long pendingBytes;
+    private final WriteWindow window;
+    private final ContentWrite.Mode mode;
     private long loadedCount;
     private long skippedCount;
     private long failedCount;
     private @Nullable String writeError;
 
-    public BulkLoader(Function<KvRequest, CompletableFuture<KvFrame>> sender, boolean overwrite) {
-        this.sender = sender;
-        this.overwrite = overwrite;
+    public BulkLoader(Function<ContentWrite, CompletableFuture<WriteOutcome>> sender, boolean overwrite) {
+        this.window = new WriteWindow(sender, MAX_PENDING_COUNT, MAX_PENDING_BYTES);
+        this.mode = overwrite ? ContentWrite.Mode.UPSERT : ContentWrite.Mode.INSERT;
     }
 
     /** Loads until the end of the input or the first error; {@code progressListener} gets the completed record count. */
@@ -50,48 +39,22 @@ public final class BulkLoader {
         } catch (ToolException e) {
             recordError = e.getMessage();
         }
-        while (!pendingWrites.isEmpty()) {
-            completeOldestWrite();
-        }
+        window.completeWrites();
         long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         return new LoadResult(
                 loadedCount, skippedCount, failedCount, elapsedMillis, writeError == null ? recordError : writeError);
     }
 
     private void submitWrite(LoadRecord record) {
-        while (pendingWrites.size() >= MAX_PENDING_COUNT
-                || pendingBytes >= MAX_PENDING_BYTES
-                || pendingWrites.containsKey(record.key())) {
-            completeOldestWrite();
-        }
-        pendingWrites.put(record.key(), new PendingWrite(record, sendWrite(record)));
-        pendingBytes += record.body().length;
-    }
-
-    private CompletableFuture<KvFrame> sendWrite(LoadRecord record) {
-        return sender.apply(
-                overwrite
-                        ? KvRequest.ofUpsert(record.key(), record.body())
-                        : KvRequest.ofInsert(record.key(), record.body()));
-    }
-
-    private void completeOldestWrite() {
-        PendingWrite write = pendingWrites.pollFirstEntry().getValue();
-        LoadRecord record = write.record();
-        pendingBytes -= record.body().length;
-        KvFrame response = write.response().join();
-        if (response.partitionOrStatus() == KvStatus.AMBIGUOUS && writeError == null) {
-            // A failover interrupted the write. If the insert did take effect, the retry counts as skipped.
-            response = sendWrite(record).join();
-        }
-        int status = response.partitionOrStatus();
-        if (status == KvStatus.SUCCESS) {
-            loadedCount++;
-        } else if (status == KvStatus.EXISTS && !overwrite) {
-            skippedCount++;
-        } else if (failedCount++ == 0) {
-            writeError = "line %d: the write failed: key=%s, status=0x%02x, response=%s"
-                    .formatted(record.lineNumber(), record.key(), status, new String(response.value(), UTF_8));
-        }
+        window.submitWrite(new ContentWrite(record.key(), record.content(), mode), outcome -> {
+            if (outcome.status() == WriteOutcome.Status.WRITTEN) {
+                loadedCount++;
+            } else if (outcome.status() == WriteOutcome.Status.REJECTED && mode == ContentWrite.Mode.INSERT) {
+                skippedCount++;
+            } else if (failedCount++ == 0) {
+                writeError = "line %d: the write failed: key=%s, %s"
+                        .formatted(record.lineNumber(), record.key(), outcome.detail());
+            }
+        });
     }
 }

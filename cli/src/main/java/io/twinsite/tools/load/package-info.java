@@ -1,2 +1,2 @@
-/** Loads documents from JSON Lines into one site through its KV ports. */
+/** Writes documents to one site in bulk, and converts them from and to JSON Lines. */
 package io.twinsite.tools.load;

@@ -55,6 +55,13 @@ class RecordReaderTest {
             {"key":"b","key":"c","body":1}      | repeated field "key"
             {"key":"b","body":1,"expiry":5}     | field "expiry"
             {"key":"b","body":1}{"key":"c"}     | exactly one JSON object
+            {"key":"b","body_base64":"a*"}      | "body_base64" must be a padded base64 string
+            {"body":1,"body_base64":""}         | repeated field "body_base64"
+            {"key":"b","body":1,"flags":-1}     | value=-1
+            {"key":"b","flags":4294967296}      | value=4294967296
+            {"key":"b","attributes":[]}         | must be an object
+            {"attributes":{"_import":1}}        | site-local or repeated: name=_import
+            {"attributes_base64":{"a":"/w=="}}  | not valid UTF-8: name=a
             [1]                                 | exactly one JSON object
             {key:"b"}                           | not valid UTF-8 JSON
             """)
@@ -84,7 +91,8 @@ class RecordReaderTest {
         var reader = new RecordReader(new ByteArrayInputStream(input), keyField);
         var records = new ArrayList<String>();
         for (LoadRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
-            records.add(record.lineNumber() + " " + record.key() + " " + new String(record.body(), UTF_8));
+            records.add(record.lineNumber() + " " + record.key() + " "
+                    + new String(record.content().body(), UTF_8));
         }
         return records;
     }

@@ -109,7 +109,7 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     @Override
-    public ScanPage scanDocuments(long position, int limit) {
+    public ScanPage scanDocuments(long position, int limit, Predicate<Document> needsContent) {
         if (state.getStorage().getAppliedIndex() == 0) {
             // An unfinished snapshot import may hold documents without their dictionaries.
             return new ScanPage(List.of(), ScanOrder.END);
@@ -129,7 +129,9 @@ final class ReplicaQueries implements PartitionQueries {
                             != ScanOrder.getPosition(documents.getLast().key())) {
                 return new ScanPage(documents, ScanOrder.getPosition(document.key()));
             }
-            var content = state.getBodyDecoder().decodeContent(document.content());
+            var content = needsContent.test(document)
+                    ? state.getBodyDecoder().decodeContent(document.content())
+                    : Content.EMPTY;
             documents.add(new Document(document.key(), document.metadata(), content));
             decodedBytes += content.getSizeBytes();
         }

@@ -26,6 +26,12 @@ public final class ApiPaths {
     /** PUT sets and DELETE removes an attribute; both return a {@link WriteResult}. */
     public static final String ATTRIBUTE = DOCUMENT + "/attributes/{name}";
 
+    /** PUT replaces the body, the flags and the user attributes in one write; returns a {@link WriteResult}. */
+    public static final String CONTENT = DOCUMENT + "/content";
+
+    /** GET {@code ?cursor=&key_prefix=&limit=} returns a {@link io.twinsite.protocol.scan.PartitionPage}. */
+    public static final String PARTITION_SCAN = "/v1/partitions/{partition}/scan";
+
     /** GET returns an {@link Explanation}. */
     public static final String EXPLAIN = DOCUMENT + "/explain";
 

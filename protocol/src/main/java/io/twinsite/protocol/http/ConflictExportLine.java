@@ -12,9 +12,11 @@ public record ConflictExportLine(
      * Declares what the export holds and what it lacks.
      *
      * @param complete false if a site was unreachable or may have lost records; {@code notes} then says which
+     * @param reachedAllPartitions whether the export holds every record that the queried sites still have
      */
     public record Summary(
             boolean complete,
+            boolean reachedAllPartitions,
             long conflictCount,
             long discardedBodyCount,
             long pendingBodyCount,

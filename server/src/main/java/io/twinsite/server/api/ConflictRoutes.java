@@ -122,6 +122,7 @@ final class ConflictRoutes {
         }
         return new ConflictExportLine.Summary(
                 query.getNotes().isEmpty(),
+                query.describeUnreachablePartitions().isEmpty(),
                 countsByBodyState.values().stream().mapToLong(Long::longValue).sum(),
                 countsByBodyState.getOrDefault(ConflictRecord.BodyState.DISCARDED, 0L),
                 countsByBodyState.getOrDefault(ConflictRecord.BodyState.PENDING, 0L),

@@ -12,6 +12,7 @@ import io.twinsite.server.http.HttpLimits;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.replication.ReplicationRoutes;
+import io.twinsite.server.scan.ScanRoutes;
 import io.twinsite.server.status.HealthCollector;
 import io.twinsite.server.status.StatusCollector;
 import io.twinsite.server.status.StatusRoutes;
@@ -46,6 +47,8 @@ public final class HttpApi {
 
         var routes = new ArrayList<Route>();
         routes.addAll(new DocumentRoutes(documents).getRoutes());
+        routes.addAll(new ContentRoutes(services, documents).getRoutes());
+        routes.addAll(new ScanRoutes(services, router, replicas, documents).getRoutes());
         routes.addAll(new VerdictRoutes(services, router, replicas, documents).getRoutes());
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
         routes.addAll(new LossRoutes(services, router, replicas).getRoutes());

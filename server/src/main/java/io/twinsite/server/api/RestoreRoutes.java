@@ -1,14 +1,9 @@
 package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.twinsite.model.Attributes;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
-import io.twinsite.model.Content;
-import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Site;
-import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -24,7 +19,6 @@ import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -64,21 +58,19 @@ final class RestoreRoutes {
         if (current != null) {
             requireExpectedDocument(request, conflict, current);
         }
-        Document liveDocument = current == null || current.document().metadata().deleted() ? null : current.document();
-        if (liveDocument == null && conflict.loserDeleted()) {
+        Condition condition = ContentWrites.getUnchangedCondition(current);
+        if (condition.equals(Condition.ABSENT) && conflict.loserDeleted()) {
             throw new ApiException(
                     ProblemCode.INVALID_STATE,
                     "the loser is a delete, and the document is already deleted: key=" + id.key());
         }
-        var write = liveDocument == null
-                ? new Request.Write(
+        var write = conflict.loserDeleted()
+                ? new Request.Write(id.key(), new Update.Delete(), condition)
+                : ContentWrites.createWrite(
                         id.key(),
-                        createUpdate(conflict, Content.ofRaw(Content.JSON_FLAGS, new byte[0])),
-                        Condition.ABSENT)
-                : new Request.Write(
-                        id.key(),
-                        createUpdate(conflict, liveDocument.content()),
-                        Condition.ofCas(liveDocument.metadata().cas()));
+                        conflict.loserContent(),
+                        current,
+                        services.storage().getClusterVersion());
         return StoreResponses.toWriteResponse(documents.executeRequest(write), true);
     }
 
@@ -97,40 +89,5 @@ final class RestoreRoutes {
                     "the document has changed; to replace it anyway, make the restore conditional on its CAS: cas="
                             + metadata.cas());
         }
-    }
-
-    private Update createUpdate(ConflictRecord conflict, Content currentContent) {
-        if (conflict.loserDeleted()) {
-            return new Update.Delete();
-        }
-        Content content = conflict.loserContent();
-        if (content.userAttributes().equals(Attributes.EMPTY)) {
-            return new Update.Put(content.flags(), content.body());
-        }
-        var edits = new ArrayList<AttributeEdit>();
-        currentContent
-                .userAttributes()
-                .toMap()
-                .keySet()
-                .forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
-        content.userAttributes()
-                .toMap()
-                .forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));
-        if (content.flags() == currentContent.flags()) {
-            return new Update.Edit(edits, content.body());
-        }
-        if (!services.storage().getClusterVersion().isActive(ClusterVersion.V2)) {
-            throw new ApiException(
-                    ProblemCode.INVALID_STATE,
-                    "a loser with attributes and other flags can be restored once every node is upgraded: flags=%d, current_flags=%d"
-                            .formatted(content.flags(), currentContent.flags()));
-        }
-        return new Update.Edit(edits, content.body(), false, content.flags());
-    }
-
-    // Needless quotes could make the path longer than the one that created the attribute, and exceed the path limit.
-    private static String quoteName(String name) {
-        boolean needsQuotes = name.contains(".") || name.contains("[") || name.contains("`");
-        return needsQuotes ? "`" + name.replace("`", "``") + "`" : name;
     }
 }

@@ -159,16 +159,22 @@ public final class DocumentGateway {
         return Blocking.awaitResult(result);
     }
 
-    private KeyState inspectLocally(Key key) {
+    /** Reads {@code key} without its body, linearizably, within a procedure at its leader. Returns null if it is absent. */
+    public Response.@Nullable Found readMetadataLocally(Key key) {
         Response response = executeLocally(new Request.Get(key, false));
         if (response instanceof Response.Failure failure && failure.code() != ErrorCode.NOT_FOUND) {
             throw new RpcException(failure.message(), false);
         }
+        return response instanceof Response.Found found ? found : null;
+    }
+
+    private KeyState inspectLocally(Key key) {
+        Response.Found found = readMetadataLocally(key);
         return replicas.queryLeader(
                 router.getPartition(key),
                 queries -> new KeyState(
                         services.self(),
-                        response instanceof Response.Found found ? found : null,
+                        found,
                         queries.getLockStatus(key),
                         queries.getStatus().lastSequence()));
     }

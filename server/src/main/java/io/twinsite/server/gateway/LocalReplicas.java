@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.peer.RpcException;
@@ -71,6 +73,21 @@ public final class LocalReplicas {
      */
     public <T> T queryLeader(int partition, Function<PartitionQueries, T> query) {
         return readLeader(partition, replica -> query.apply(replica.getQueries()));
+    }
+
+    /** Like {@link #queryLeader}, for one step of a long scan, whose time counts against the maintenance slice. */
+    public <T> T scanLeader(int partition, Function<PartitionQueries, T> step) {
+        Visitor<T> visitor = (shard, _, replica) -> {
+            WorkQueue maintenance = shard.getScheduler().getQueue(WorkClass.MAINTENANCE);
+            maintenance.beginWork();
+            try {
+                return readResident(shard, () -> step.apply(replica.getQueries()));
+            } finally {
+                maintenance.endWork();
+            }
+        };
+        return requireNonNull(visitReplicas(List.of(partition), LocalReplicas::canAnswerQueries, visitor)
+                .get(partition));
     }
 
     /** Like {@link #queryLeader}, but {@code visitor} may also read the leader's state. */

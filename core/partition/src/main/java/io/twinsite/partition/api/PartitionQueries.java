@@ -1,10 +1,12 @@
 package io.twinsite.partition.api;
 
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +58,12 @@ public interface PartitionQueries {
     LockStatus getLockStatus(Key key);
 
     /** Returns documents and tombstones from {@code position} in {@link io.twinsite.storage.ScanOrder}. */
-    ScanPage scanDocuments(long position, int limit);
+    default ScanPage scanDocuments(long position, int limit) {
+        return scanDocuments(position, limit, _ -> true);
+    }
+
+    /** Like {@link #scanDocuments(long, int)}, but a document that fails {@code needsContent} has empty content. */
+    ScanPage scanDocuments(long position, int limit, Predicate<Document> needsContent);
 
     PartitionStatus getStatus();
 

@@ -1,0 +1,109 @@
+package io.twinsite.tools.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinsite.files.ChecksummedFiles;
+import io.twinsite.files.Directories;
+import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.scan.SiteScanner;
+import io.twinsite.tools.terminal.Terminal;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds a backup of {@code site} to {@code directory}, or resumes the last one if it is unfinished.
+ *
+ * @param conflictExporter writes both sites' conflict logs as JSON Lines
+ */
+public record BackupCreator(
+        BackupDirectory directory,
+        SiteScanner scanner,
+        String site,
+        Function<Writer, ConflictExportLine.Summary> conflictExporter) {
+    private static final String CONFLICT_FILE_NAME = "conflicts.jsonl.zst";
+    private static final String CHECKPOINT_DIRECTORY_NAME = "checkpoints";
+
+    /** Returns the ID of the finished backup. */
+    public int createBackup(boolean isFull) throws IOException {
+        try (var _ = directory.lockForWriting()) {
+            Manifest manifest = selectManifest(isFull);
+            directory.writeManifest(manifest);
+            int id = manifest.id();
+            List<PartitionBackup> bases = Optional.ofNullable(manifest.baseId())
+                    .flatMap(this::findPartitions)
+                    .orElse(List.of());
+            List<PartitionBackup> partitions = scanner.processPartitions(
+                    "copying",
+                    partition -> backUpPartition(id, partition, bases.isEmpty() ? null : bases.get(partition)));
+
+            // The log is read last, so that it holds the losers to the copied versions.
+            ConflictExportLine.Summary conflicts;
+            try (var writer = new OutputStreamWriter(
+                    DocumentFileWriter.openCompressedFile(directory.getPath(id, CONFLICT_FILE_NAME)), UTF_8)) {
+                conflicts = conflictExporter.apply(writer);
+            }
+            BackupFile conflictFile = directory.syncFile(id, CONFLICT_FILE_NAME);
+            Directories.syncDirectory(directory.getPath(id, ""));
+            directory.writeManifest(manifest.withContents(
+                    new Manifest.Contents(formatCurrentTime(), partitions, conflictFile, conflicts)));
+            Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
+            return id;
+        }
+    }
+
+    private Manifest selectManifest(boolean isFull) throws IOException {
+        List<Integer> ids = directory.listIds();
+        int lastId = ids.isEmpty() ? 0 : ids.getLast();
+        Manifest last = directory.findManifest(lastId).orElse(null);
+        if (last != null && last.contents() == null && last.site().equals(site) && (!isFull || last.baseId() == null)) {
+            Terminal.printDiagnostic("Resuming backup %d, which started at %s.".formatted(lastId, last.startedAt()));
+            return last;
+        }
+        Integer baseId = isFull
+                ? null
+                : ids.reversed().stream()
+                        .filter(id -> findPartitions(id).isPresent())
+                        .findFirst()
+                        .orElse(null);
+        return new Manifest(Manifest.FORMAT_VERSION, lastId + 1, site, formatCurrentTime(), baseId, null);
+    }
+
+    /** Returns nothing unless backup {@code id} can be a base. */
+    private Optional<List<PartitionBackup>> findPartitions(int id) {
+        return directory
+                .findManifest(id)
+                .filter(manifest -> manifest.site().equals(site))
+                .map(Manifest::contents)
+                .map(Manifest.Contents::partitions)
+                .filter(partitions -> partitions.size() == scanner.getSource().getPartitionCount());
+    }
+
+    private PartitionBackup backUpPartition(int id, int partition, @Nullable PartitionBackup base) throws IOException {
+        var copier = new PartitionCopier(directory, scanner, id, partition);
+        Path checkpointFile = directory.getPath(id, CHECKPOINT_DIRECTORY_NAME).resolve(Integer.toString(partition));
+        PartitionBackup backup = ChecksummedFiles.readText(checkpointFile)
+                .map(json -> ApiJson.fromString(json, PartitionBackup.class))
+                .filter(saved -> saved.lostKeys().isEmpty()
+                        && copier.hasIntactFiles(saved)
+                        && scanner.getSource().isCursorValid(partition, saved.cursor()))
+                .orElse(null);
+        if (backup == null) {
+            backup = copier.copyPartition(base);
+            BackupDirectory.writeJson(checkpointFile, backup);
+        }
+        return backup;
+    }
+
+    private static String formatCurrentTime() {
+        return Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+}

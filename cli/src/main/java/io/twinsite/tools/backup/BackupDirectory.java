@@ -1,0 +1,130 @@
+package io.twinsite.tools.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinsite.files.ChecksummedFiles;
+import io.twinsite.files.Directories;
+import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.tools.ToolException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** A directory with one numbered subdirectory per backup. */
+public record BackupDirectory(Path root) {
+    private static final String SUBDIRECTORY_PREFIX = "backup-";
+    private static final String MANIFEST_NAME = "manifest";
+
+    private record FormatHeader(int formatVersion) {}
+
+    /** Returns the IDs of all backups, finished or not, in ascending order. */
+    public List<Integer> listIds() throws IOException {
+        if (Files.isRegularFile(root)) {
+            throw new ToolException("expected a backup directory, not a file; `load` reads exports: path=" + root);
+        }
+        if (Files.exists(root.resolve(MANIFEST_NAME))) {
+            throw new ToolException("the directory is a single backup; pass its parent: directory=" + root);
+        }
+        try (var paths = Files.list(root)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .filter(name -> name.matches(SUBDIRECTORY_PREFIX + "[0-9]{6}"))
+                    .map(name -> Integer.parseInt(name.substring(SUBDIRECTORY_PREFIX.length())))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Creates the directory, and excludes other writers until the result is closed. */
+    Closeable lockForWriting() throws IOException {
+        Directories.createDirectories(root.toAbsolutePath());
+        var channel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new ToolException("another `backup create` is running: directory=" + root);
+        }
+        return channel;
+    }
+
+    Path getPath(int backupId, String name) {
+        return root.resolve(SUBDIRECTORY_PREFIX + String.format(Locale.ROOT, "%06d", backupId))
+                .resolve(name);
+    }
+
+    Path getPath(BackupFile file) {
+        return getPath(file.backupId(), file.name());
+    }
+
+    Manifest readManifest(int backupId) {
+        Path path = getPath(backupId, MANIFEST_NAME);
+        String json = ChecksummedFiles.readText(path).orElseThrow(() -> new DamagedBackupException(path));
+        int formatVersion = ApiJson.fromString(json, FormatHeader.class).formatVersion();
+        if (formatVersion != Manifest.FORMAT_VERSION) {
+            throw new ToolException("the backup needs a newer release: file=%s, format_version=%d, supported=%d"
+                    .formatted(path, formatVersion, Manifest.FORMAT_VERSION));
+        }
+        return ApiJson.fromString(json, Manifest.class);
+    }
+
+    /** Returns nothing if the manifest is missing or damaged. */
+    Optional<Manifest> findManifest(int backupId) {
+        try {
+            return Optional.of(readManifest(backupId));
+        } catch (DamagedBackupException _) {
+            return Optional.empty();
+        }
+    }
+
+    void writeManifest(Manifest manifest) throws IOException {
+        writeJson(getPath(manifest.id(), MANIFEST_NAME), manifest);
+    }
+
+    static void writeJson(Path path, Object value) throws IOException {
+        ChecksummedFiles.writeText(path, new String(ApiJson.toBytes(value), UTF_8) + "\n");
+    }
+
+    /** Makes the content of a written file durable, and returns its size and checksum. */
+    BackupFile syncFile(int backupId, String name) throws IOException {
+        Path path = getPath(backupId, name);
+        try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        return new BackupFile(backupId, name, Files.size(path), computeSha256(path));
+    }
+
+    /** Throws {@link DamagedBackupException} unless {@code file} has its size and, if {@code readsContent}, its checksum. */
+    void checkFile(BackupFile file, boolean readsContent) {
+        if (!isIntact(file, readsContent)) {
+            throw new DamagedBackupException(getPath(file));
+        }
+    }
+
+    boolean isIntact(BackupFile file, boolean readsContent) {
+        Path path = getPath(file);
+        try {
+            return Files.size(path) == file.sizeBytes()
+                    && (!readsContent || computeSha256(path).equals(file.sha256()));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static String computeSha256(Path path) throws IOException {
+        try (var input = new DigestInputStream(Files.newInputStream(path), MessageDigest.getInstance("SHA-256"))) {
+            input.transferTo(OutputStream.nullOutputStream());
+            return HexFormat.of().formatHex(input.getMessageDigest().digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

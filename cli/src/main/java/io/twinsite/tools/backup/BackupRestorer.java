@@ -1,0 +1,123 @@
+package io.twinsite.tools.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twinsite.model.Key;
+import io.twinsite.protocol.scan.ScanKey;
+import io.twinsite.tools.ToolException;
+import io.twinsite.tools.load.ContentWrite;
+import io.twinsite.tools.load.WriteOutcome;
+import io.twinsite.tools.load.WriteWindow;
+import io.twinsite.tools.scan.PartitionScan;
+import io.twinsite.tools.scan.SiteScanner;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Restores one backup in two passes: {@link #planRestore} only compares, and {@link #restoreDocuments} writes. */
+public final class BackupRestorer {
+    private static final int MAX_PENDING_COUNT_PER_PARTITION = 128;
+    private static final int MAX_PENDING_BYTES_PER_PARTITION = 2 << 20;
+
+    private final BackupDirectory directory;
+    private final SiteScanner scanner;
+    private final @Nullable Key keyPrefix;
+    private final Manifest manifest;
+    private final Manifest.Contents contents;
+    private final Map<Integer, Long> planSequences = new ConcurrentHashMap<>();
+
+    /** A null {@code backupId} selects the newest backup that is not unfinished. */
+    public BackupRestorer(
+            BackupDirectory directory, @Nullable Integer backupId, SiteScanner scanner, @Nullable Key keyPrefix)
+            throws IOException {
+        this.directory = directory;
+        this.scanner = scanner;
+        this.keyPrefix = keyPrefix;
+        this.manifest = directory.listIds().reversed().stream()
+                .filter(id -> backupId == null || id.equals(backupId))
+                .map(directory::readManifest)
+                .filter(candidate -> candidate.contents() != null)
+                .findFirst()
+                .orElseThrow(() -> new ToolException("no finished backup found: directory=%s%s"
+                        .formatted(directory.root(), backupId == null ? "" : ", backup=" + backupId)));
+        this.contents = requireNonNull(manifest.contents());
+    }
+
+    public int getBackupId() {
+        return manifest.id();
+    }
+
+    public String getStartTime() {
+        return manifest.startedAt();
+    }
+
+    /** Returns the keys of the documents that the backup lacks. */
+    public List<String> listLostKeys() {
+        return contents.listLostKeys();
+    }
+
+    /** Verifies the checksum of every document file, and returns what {@link #restoreDocuments} would do. */
+    public RestoreReport planRestore() {
+        Set<BackupFile> verifiedFiles = ConcurrentHashMap.newKeySet();
+        return sumReports(scanner.processPartitions("comparing", partition -> {
+            for (BackupFile file : listFiles(partition)) {
+                directory.checkFile(file, !verifiedFiles.contains(file));
+                verifiedFiles.add(file);
+            }
+            PartitionScan scan = scanner.startScan(partition, null, keyPrefix);
+            planSequences.put(partition, scan.getStartSequence());
+            var restore =
+                    new PartitionRestore(scan, Long.MAX_VALUE, (_, listener) -> listener.accept(WriteOutcome.WRITTEN));
+            joinDocuments(partition, restore);
+            return restore.getReport();
+        }));
+    }
+
+    /** Writes the documents that differ. Call {@link #planRestore} first. */
+    public RestoreReport restoreDocuments(Function<ContentWrite, CompletableFuture<WriteOutcome>> sender) {
+        return sumReports(scanner.processPartitions("restoring", partition -> {
+            var window = new WriteWindow(sender, MAX_PENDING_COUNT_PER_PARTITION, MAX_PENDING_BYTES_PER_PARTITION);
+            var restore = new PartitionRestore(
+                    scanner.startScan(partition, null, keyPrefix),
+                    requireNonNull(planSequences.get(partition)),
+                    window::submitWrite);
+            joinDocuments(partition, restore);
+            window.completeWrites();
+            return restore.getReport();
+        }));
+    }
+
+    private void joinDocuments(int partition, PartitionRestore restore) throws IOException {
+        int partitionCount = scanner.getSource().getPartitionCount();
+        try (var reader = new MergingReader(directory, listFiles(partition))) {
+            for (var document = reader.readDocument(); document != null; document = reader.readDocument()) {
+                Key key = document.getKey();
+                if (key.getPartition(partitionCount) == partition && ScanKey.hasPrefix(key, keyPrefix)) {
+                    restore.restoreDocument(document.scanKey(), requireNonNull(document.content()));
+                    scanner.countDocument();
+                }
+            }
+        }
+        restore.finishScan();
+    }
+
+    // Partition counts are powers of two, so a key's partitions in two clusters are congruent modulo the lower count.
+    private List<BackupFile> listFiles(int partition) {
+        List<PartitionBackup> partitions = contents.partitions();
+        int modulus = Math.min(partitions.size(), scanner.getSource().getPartitionCount());
+        return IntStream.iterate(partition % modulus, index -> index < partitions.size(), index -> index + modulus)
+                .mapToObj(index -> partitions.get(index).files())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static RestoreReport sumReports(List<RestoreReport> reports) {
+        return reports.stream().reduce(RestoreReport::withReport).orElseThrow();
+    }
+}

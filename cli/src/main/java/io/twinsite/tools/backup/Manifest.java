@@ -1,0 +1,45 @@
+package io.twinsite.tools.backup;
+
+import io.twinsite.protocol.http.ConflictExportLine;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The description of one backup.
+ *
+ * @param baseId the backup to which this one adds increments; null for a full backup
+ * @param contents null until every file is durable
+ */
+record Manifest(
+        int formatVersion,
+        int id,
+        String site,
+        String startedAt,
+        @Nullable Integer baseId,
+        @Nullable Contents contents) {
+    /** Covers the manifest, the partitions' checkpoints and the document files. */
+    static final int FORMAT_VERSION = 1;
+
+    /** {@code partitions} is indexed by partition. */
+    record Contents(
+            String finishedAt,
+            List<PartitionBackup> partitions,
+            BackupFile conflictFile,
+            ConflictExportLine.Summary conflicts) {
+        List<BackupFile> listDocumentFiles() {
+            return partitions.stream()
+                    .flatMap(partition -> partition.files().stream())
+                    .toList();
+        }
+
+        List<String> listLostKeys() {
+            return partitions.stream()
+                    .flatMap(partition -> partition.lostKeys().stream())
+                    .toList();
+        }
+    }
+
+    Manifest withContents(Contents newContents) {
+        return new Manifest(formatVersion, id, site, startedAt, baseId, newContents);
+    }
+}

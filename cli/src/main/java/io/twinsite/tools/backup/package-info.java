@@ -1,0 +1,2 @@
+/** Creates, checks and restores backups (journal/backups.md). */
+package io.twinsite.tools.backup;

@@ -1,0 +1,80 @@
+package io.twinsite.tools.cli;
+
+import static io.twinsite.tools.terminal.Quantities.formatCount;
+
+import io.twinsite.files.Directories;
+import io.twinsite.model.Key;
+import io.twinsite.tools.load.Exporter;
+import io.twinsite.tools.scan.SiteScanner;
+import io.twinsite.tools.terminal.Terminal;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = {
+            "Write a site's documents as the JSON Lines that `load` reads.",
+            "An incomplete export exits with 1, and its last line is not valid JSON."
+        })
+final class ExportCommand implements Callable<Integer> {
+    @Mixin
+    private final ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Mixin
+    private final SiteOptions site = new SiteOptions();
+
+    @Mixin
+    private final ScanOptions scanOptions = new ScanOptions();
+
+    @Mixin
+    private final KeyPrefixOptions keyPrefix = new KeyPrefixOptions();
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FILE",
+            description = "New file to write, named FILE.partial until it is complete (default: standard output).")
+    private @Nullable Path file;
+
+    @Override
+    public Integer call() throws IOException {
+        Key prefix = keyPrefix.getPrefix();
+        try (var pages =
+                scanOptions.connectToSite(clusterOptions.readClusterFile(), site.resolveSite(clusterOptions))) {
+            SiteScanner scanner = scanOptions.createScanner(pages);
+            // System.out would hide a write error.
+            long documentCount = file == null
+                    ? new Exporter(scanner, new FileOutputStream(FileDescriptor.out)).exportDocuments(prefix)
+                    : exportToFile(scanner, prefix, file.toAbsolutePath());
+            Terminal.printDiagnostic("Exported %s documents.".formatted(formatCount(documentCount)));
+        }
+        return ExitCode.OK;
+    }
+
+    private static long exportToFile(SiteScanner scanner, @Nullable Key prefix, Path file) throws IOException {
+        if (Files.exists(file)) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
+        Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+        long documentCount;
+        try (var channel = FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            documentCount = new Exporter(scanner, Channels.newOutputStream(channel)).exportDocuments(prefix);
+            channel.force(true);
+        }
+        Files.move(partialFile, file);
+        Directories.syncDirectory(file.resolveSibling(""));
+        return documentCount;
+    }
+}

@@ -1,0 +1,31 @@
+package io.twinsite.tools.cli;
+
+import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.config.Validation;
+import io.twinsite.tools.scan.SitePages;
+import io.twinsite.tools.scan.SiteScanner;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The mixin of the commands that scan every partition of a site. */
+final class ScanOptions {
+    private static final int MAX_PARALLELISM = 1024;
+
+    @Option(names = "--parallelism", paramLabel = "N", description = "Partitions to process at once (default: 16).")
+    private int parallelism = 16;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "How long to retry an unavailable partition (default: 60s).")
+    private Duration retryTimeout = Duration.ofSeconds(60);
+
+    SitePages connectToSite(ClusterFile cluster, String site) {
+        Validation.requireInRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
+        return new SitePages(cluster, site, retryTimeout);
+    }
+
+    SiteScanner createScanner(SitePages pages) {
+        return new SiteScanner(pages, parallelism);
+    }
+}

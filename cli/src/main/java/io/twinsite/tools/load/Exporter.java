@@ -1,0 +1,95 @@
+package io.twinsite.tools.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinsite.model.Key;
+import io.twinsite.tools.ToolException;
+import io.twinsite.tools.scan.PartitionScan;
+import io.twinsite.tools.scan.SiteScanner;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a site's documents as JSON Lines.
+ *
+ * <p>Invariant: until the export is complete, the output ends inside a record, so every JSON parser rejects the output
+ * of a failed or killed export.
+ */
+public final class Exporter {
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final byte[] RECORD_END = "}\n".getBytes(UTF_8);
+    private static final byte[] INCOMPLETE_RECORD = "{\"the export is incomplete\"".getBytes(UTF_8);
+
+    private final SiteScanner scanner;
+    private final OutputStream output;
+    private final LongAdder documentCount = new LongAdder();
+    private boolean isRecordOpen;
+
+    public Exporter(SiteScanner scanner, OutputStream output) {
+        this.scanner = scanner;
+        this.output = output;
+    }
+
+    /** Returns the number of documents, or throws if any is missing. */
+    public long exportDocuments(@Nullable Key keyPrefix) throws IOException {
+        boolean isComplete = false;
+        try {
+            List<String> lostKeys =
+                    scanner.processPartitions("exporting", partition -> exportPartition(partition, keyPrefix)).stream()
+                            .flatMap(List::stream)
+                            .toList();
+            if (!lostKeys.isEmpty()) {
+                throw new ToolException("the export is incomplete: " + PartitionScan.describeLostKeys(lostKeys));
+            }
+            isComplete = true;
+            return documentCount.sum();
+        } finally {
+            finishOutput(isComplete);
+        }
+    }
+
+    private List<String> exportPartition(int partition, @Nullable Key keyPrefix) throws IOException {
+        PartitionScan scan = scanner.startScan(partition, null, keyPrefix);
+        var batch = new ByteArrayOutputStream();
+        batch.writeBytes(RECORD_END);
+        for (var document = scan.readDocument(); document != null; document = scan.readDocument()) {
+            if (document.content() != null) {
+                batch.writeBytes(RecordWriter.formatLine(document.getKey(), document.content())
+                        .getBytes(UTF_8));
+                documentCount.increment();
+                scanner.countDocument();
+            }
+            if (batch.size() >= BATCH_BYTES) {
+                writeBatch(batch.toByteArray());
+                batch.reset();
+                batch.writeBytes(RECORD_END);
+            }
+        }
+        writeBatch(batch.toByteArray());
+        return scan.listLostKeys();
+    }
+
+    /** {@code batch} is {@link #RECORD_END} followed by whole lines, so one write ends a record and opens another. */
+    private synchronized void writeBatch(byte[] batch) throws IOException {
+        if (batch.length > RECORD_END.length) {
+            int offset = isRecordOpen ? 0 : RECORD_END.length;
+            output.write(batch, offset, batch.length - RECORD_END.length - offset);
+            isRecordOpen = true;
+        }
+    }
+
+    private synchronized void finishOutput(boolean isComplete) throws IOException {
+        var suffix = new ByteArrayOutputStream();
+        if (isRecordOpen) {
+            suffix.writeBytes(RECORD_END);
+        }
+        if (!isComplete) {
+            suffix.writeBytes(INCOMPLETE_RECORD);
+        }
+        suffix.writeTo(output);
+    }
+}

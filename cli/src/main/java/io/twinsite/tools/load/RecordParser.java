@@ -1,0 +1,168 @@
+package io.twinsite.tools.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import io.twinsite.model.Attributes;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.protocol.config.Validation;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the fields of one line's JSON object. A bad field throws {@link IllegalArgumentException}. */
+final class RecordParser {
+    private static final String FORMAT_HINT =
+            "write {\"key\": ..., \"body\": ...}, or pass --key-field NAME to store whole lines";
+
+    /** The flags with which the Couchbase SDKs mark a binary document. */
+    private static final int BINARY_FLAGS = 3 << 24;
+
+    private final JsonParser parser;
+    private final byte[] line;
+    private final String keyField;
+    private final boolean storesWholeLine;
+    private final SortedMap<String, String> attributes = new TreeMap<>();
+    private @Nullable Key key;
+    private byte @Nullable [] body;
+    private @Nullable Integer flags;
+    private int defaultFlags = Content.JSON_FLAGS;
+
+    /** {@code parser} is at the start of the object. With a {@code keyField}, the whole object is the body. */
+    RecordParser(JsonParser parser, byte[] line, @Nullable String keyField) {
+        this.parser = parser;
+        this.line = line;
+        this.keyField = requireNonNullElse(keyField, "key");
+        this.storesWholeLine = keyField != null;
+    }
+
+    LoadRecord parseRecord(long lineNumber) throws IOException {
+        int objectOffset = getTokenOffset();
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            parser.nextToken();
+            if (field.equals(keyField)) {
+                requireField(key == null, field);
+                key = parseKey();
+            } else if (storesWholeLine) {
+                parser.skipChildren();
+            } else {
+                parseField(field);
+            }
+        }
+        body = storesWholeLine ? copyParsedBytes(objectOffset) : body;
+        if (key == null || body == null) {
+            throw new IllegalArgumentException("field \"%s\" is missing".formatted(key == null ? keyField : "body"));
+        }
+        Validation.requireInRange("body_bytes", body.length, 0, Limits.MAX_BODY_BYTES);
+        Attributes userAttributes = attributes.isEmpty() ? Attributes.EMPTY : Attributes.fromMap(attributes);
+        Validation.requireInRange("attribute_bytes", userAttributes.getSizeBytes(), 0, Limits.MAX_ATTRIBUTE_BYTES);
+        return new LoadRecord(
+                lineNumber,
+                key,
+                new Content(requireNonNullElse(flags, defaultFlags), Content.RAW, body, userAttributes));
+    }
+
+    private void parseField(String field) throws IOException {
+        switch (field) {
+            case "key_base64" -> {
+                requireField(key == null, field);
+                key = new Key(parseBase64(field));
+            }
+            case "body" -> {
+                requireField(body == null, field);
+                body = copyValue();
+            }
+            case "body_base64" -> {
+                requireField(body == null, field);
+                body = parseBase64(field);
+                defaultFlags = BINARY_FLAGS;
+            }
+            case "flags" -> {
+                requireField(flags == null, field);
+                flags = parseFlags();
+            }
+            case "attributes" -> parseAttributes(field, /* isBase64= */ false);
+            case "attributes_base64" -> parseAttributes(field, /* isBase64= */ true);
+            default -> requireField(false, field);
+        }
+    }
+
+    private int parseFlags() throws IOException {
+        if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                || parser.getBigIntegerValue().shiftRight(Integer.SIZE).signum() != 0) {
+            throw new IllegalArgumentException(
+                    "field \"flags\" must be an integer in [0, 2^32): value=%.40s".formatted(parser.getText()));
+        }
+        return (int) parser.getLongValue();
+    }
+
+    private void parseAttributes(String field, boolean isBase64) throws IOException {
+        if (!parser.isExpectedStartObjectToken()) {
+            throw new IllegalArgumentException("field \"%s\" must be an object".formatted(field));
+        }
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            byte[] value = isBase64 ? parseBase64(name) : copyValue();
+            var json = new String(value, UTF_8);
+            if (!Arrays.equals(json.getBytes(UTF_8), value)
+                    || !UTF_8.newEncoder().canEncode(name)) {
+                throw new IllegalArgumentException("attribute is not valid UTF-8: name=" + name);
+            }
+            if (Attributes.isLocalName(name) || attributes.put(name, json) != null) {
+                throw new IllegalArgumentException("attribute is site-local or repeated: name=" + name);
+            }
+        }
+    }
+
+    private byte[] parseBase64(String field) throws IOException {
+        try {
+            return parser.getBinaryValue();
+        } catch (JsonEOFException e) {
+            throw e;
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("field \"%s\" must be a padded base64 string".formatted(field), e);
+        }
+    }
+
+    private byte[] copyValue() throws IOException {
+        int valueOffset = getTokenOffset();
+        parser.skipChildren().finishToken();
+        return copyParsedBytes(valueOffset);
+    }
+
+    private Key parseKey() throws IOException {
+        String text = parser.getText();
+        if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            throw new IllegalArgumentException(
+                    "field \"%s\" must be a string or an integer: value=%s".formatted(keyField, text));
+        }
+        Key key = Key.of(text);
+        if (!key.toString().equals(text)) {
+            throw new IllegalArgumentException("key has an unpaired surrogate: key=" + key);
+        }
+        return key;
+    }
+
+    private int getTokenOffset() {
+        return (int) parser.currentTokenLocation().getByteOffset();
+    }
+
+    private byte[] copyParsedBytes(int startOffset) {
+        return Arrays.copyOfRange(
+                line, startOffset, (int) parser.currentLocation().getByteOffset());
+    }
+
+    private static void requireField(boolean isAllowed, String field) {
+        if (!isAllowed) {
+            throw new IllegalArgumentException("unknown or repeated field \"%s\"; %s".formatted(field, FORMAT_HINT));
+        }
+    }
+}

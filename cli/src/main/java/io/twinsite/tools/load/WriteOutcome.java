@@ -1,0 +1,14 @@
+package io.twinsite.tools.load;
+
+/** The answer to a {@link ContentWrite}; {@code detail} describes any status other than {@code WRITTEN}. */
+public record WriteOutcome(Status status, String detail) {
+    public static final WriteOutcome WRITTEN = new WriteOutcome(Status.WRITTEN, "");
+
+    public enum Status {
+        WRITTEN,
+        /** The condition failed, or the write lost to a lock holder's. */
+        REJECTED,
+        AMBIGUOUS,
+        FAILED
+    }
+}

@@ -1,0 +1,108 @@
+package io.twinsite.tools.scan;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.twinsite.model.Key;
+import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.PartitionList;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.tools.Polling;
+import io.twinsite.tools.ToolException;
+import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiException;
+import io.twinsite.tools.api.ApiRequest;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches pages over HTTP, preferably from each partition's leader, and retries while a partition is unavailable. */
+public final class SitePages implements PageSource, AutoCloseable {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+
+    private final ClusterFile cluster;
+    private final String site;
+    private final Duration retryTimeout;
+    private final Map<Integer, String> leadersByPartition = new HashMap<>();
+    private final Map<String, ApiClient> clientsByLeader = new ConcurrentHashMap<>();
+
+    public SitePages(ClusterFile cluster, String site, Duration retryTimeout) {
+        this.cluster = cluster;
+        this.site = site;
+        this.retryTimeout = retryTimeout;
+        try (var client = ApiClient.forSite(cluster, site)) {
+            client.fetchJson(ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "site"), PartitionList.class)
+                    .partitions()
+                    .forEach(summary ->
+                            leadersByPartition.put(summary.partition(), requireNonNullElse(summary.leader(), "")));
+        }
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return leadersByPartition.size();
+    }
+
+    @Override
+    public PartitionPage fetchPage(int partition, @Nullable String cursor, @Nullable Key keyPrefix) {
+        ApiRequest request = createRequest(partition, cursor);
+        if (keyPrefix != null) {
+            request.setParameter("key_prefix", keyPrefix);
+        }
+        return fetchUnlessExpired(partition, request).orElseThrow(() -> new ExpiredCursorException(partition));
+    }
+
+    @Override
+    public boolean isCursorValid(int partition, String cursor) {
+        return fetchUnlessExpired(partition, createRequest(partition, cursor).setParameter("limit", 1))
+                .isPresent();
+    }
+
+    @Override
+    public void close() {
+        clientsByLeader.values().forEach(ApiClient::close);
+    }
+
+    private static ApiRequest createRequest(int partition, @Nullable String cursor) {
+        var request = ApiRequest.get(ApiPaths.PARTITION_SCAN, Integer.toString(partition));
+        return cursor == null ? request : request.setParameter("cursor", cursor);
+    }
+
+    private Optional<PartitionPage> fetchUnlessExpired(int partition, ApiRequest request) {
+        ApiClient client =
+                clientsByLeader.computeIfAbsent(leadersByPartition.getOrDefault(partition, ""), this::createClient);
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return Optional.of(PartitionPage.fromBytes(client.fetchBytes(request)));
+            } catch (ToolException e) {
+                ProblemCode code = e instanceof ApiException problem ? problem.getCode() : ProblemCode.UNAVAILABLE;
+                if (code == ProblemCode.CURSOR_EXPIRED) {
+                    return Optional.empty();
+                }
+                if (code.getHttpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR
+                        || System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
+                    throw new ToolException(
+                            "cannot read partition %d at %s: %s".formatted(partition, site, e.getMessage()), e);
+                }
+                Polling.sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private ApiClient createClient(String leader) {
+        List<URI> endpoints = cluster.getSite(site).nodes().stream()
+                .sorted(Comparator.comparing(node -> !node.name().toString().equals(leader)))
+                .map(ClusterFile.NodeEntry::httpUrl)
+                .toList();
+        return new ApiClient(endpoints, cluster.username(), cluster.password(), cluster.caFile());
+    }
+}

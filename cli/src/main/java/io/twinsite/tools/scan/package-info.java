@@ -1,0 +1,2 @@
+/** Reads a site's documents, partition by partition. */
+package io.twinsite.tools.scan;

@@ -1,0 +1,243 @@
+package io.twinsite.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinsite.files.ChecksummedFiles;
+import io.twinsite.files.Directories;
+import io.twinsite.model.Key;
+import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.load.BulkLoader;
+import io.twinsite.tools.load.Exporter;
+import io.twinsite.tools.load.LoadResult;
+import io.twinsite.tools.load.RecordReader;
+import io.twinsite.tools.load.WriteOutcome;
+import io.twinsite.tools.scan.SiteScanner;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupTest {
+    private static final int KEY_COUNT = 100;
+
+    private final FakeSite site = new FakeSite(4);
+    private boolean isConflictLogReachable = true;
+    private BackupDirectory directory;
+
+    @BeforeEach
+    void writeDocuments(@TempDir Path root) {
+        directory = new BackupDirectory(root);
+        IntStream.range(0, KEY_COUNT).forEach(index -> site.writeDocument("key-" + index, "0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 16})
+    void restoresEachBackupOfChainIntoAnyPartitionCount(int partitionCount) throws IOException {
+        var random = new SplittableRandom(partitionCount);
+        var expectedBodiesById = new TreeMap<Integer, Map<String, String>>();
+        for (int round = 0; round < 4; round++) {
+            expectedBodiesById.put(createBackup().id(), site.getBodies());
+            random.ints(50, 0, 2 * KEY_COUNT)
+                    .forEach(index -> site.writeDocument(
+                            "key-" + index, random.nextBoolean() ? null : Long.toString(random.nextLong())));
+        }
+
+        assertThat(inspectBackup(4).requiredIds()).containsExactly(1, 2, 3);
+        for (var expected : expectedBodiesById.entrySet()) {
+            assertThat(restoreIntoEmptySite(expected.getKey(), partitionCount)).isEqualTo(expected.getValue());
+            assertThat(inspectBackup(expected.getKey()).documentCount())
+                    .isEqualTo(expected.getValue().size());
+        }
+    }
+
+    @Test
+    void omitsDocumentWhoseTombstoneWasPurgedBetweenBackups() throws IOException {
+        createBackup();
+        site.purgeDocument("key-7");
+
+        assertThat(restoreIntoEmptySite(createBackup().id(), 4)).isEqualTo(site.getBodies());
+    }
+
+    @Test
+    void copiesEverythingAfterClusterReissuedItsSequences() throws IOException {
+        createBackup();
+        site.eraseHistory();
+        IntStream.range(0, KEY_COUNT).forEach(index -> site.writeDocument("key-" + index, "1"));
+
+        assertThat(restoreIntoEmptySite(createBackup().id(), 4)).isEqualTo(site.getBodies());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resumesOnlyPartitionsWhoseHistoryIsUnchanged(boolean isHistoryUnchanged) throws IOException {
+        site.unavailablePartitions.add(2);
+        assertThatThrownBy(this::createBackup).hasMessageContaining("partition=2");
+        assertThat(inspectBackup(1).state()).isEqualTo(BackupSummary.State.UNFINISHED);
+        assertThatThrownBy(() -> restoreIntoEmptySite(null, 4)).hasMessageContaining("no finished backup");
+        var finishedPartitions = new HashSet<>(site.scannedPartitions);
+        finishedPartitions.remove(2);
+        site.unavailablePartitions.clear();
+        site.scannedPartitions.clear();
+        site.acceptsResumedCursors = isHistoryUnchanged;
+
+        assertThat(createBackup().id()).isEqualTo(1);
+
+        assertThat(finishedPartitions)
+                .isNotEmpty()
+                .allMatch(partition -> site.scannedPartitions.contains(partition) != isHistoryUnchanged);
+        assertThat(restoreIntoEmptySite(null, 4)).isEqualTo(site.getBodies());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"partition-3.zst", "manifest"})
+    void detectsFlippedBitAndBuildsNoBackupOnIt(String name) throws IOException {
+        createBackup();
+        byte[] bytes = Files.readAllBytes(directory.getPath(1, name));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(directory.getPath(1, name), bytes);
+
+        assertThat(inspectBackup(1).state()).isEqualTo(BackupSummary.State.DAMAGED);
+        assertThatThrownBy(() -> createRestorer(null, site, null).planRestore())
+                .hasMessageContainingAll("checksum", name);
+        assertThat(restoreIntoEmptySite(createBackup().id(), 4)).isEqualTo(site.getBodies());
+    }
+
+    @Test
+    void reportsIncrementWithoutItsBaseAsDamaged() throws IOException {
+        createBackup();
+        createBackup();
+
+        Directories.deleteRecursively(directory.getPath(1, ""));
+
+        assertThat(inspectBackup(2).state()).isEqualTo(BackupSummary.State.DAMAGED);
+    }
+
+    @Test
+    void isIncompleteUntilLostDocumentIsRepairedAndConflictLogIsReachable() throws IOException {
+        site.lostKeys.add("key-7");
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.INCOMPLETE);
+        assertThat(createBackup().problems()).singleElement().asString().contains("key-7");
+
+        site.lostKeys.clear();
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.COMPLETE);
+        assertThat(restoreIntoEmptySite(null, 4)).isEqualTo(site.getBodies());
+
+        isConflictLogReachable = false;
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.INCOMPLETE);
+    }
+
+    @Test
+    void restoresOnlyWhatPlanAnnounced() throws IOException {
+        createBackup();
+        Stream.of("key-10", "key-11", "key-20").forEach(key -> site.writeDocument(key, null));
+        Stream.of("key-12", "key-13", "key-1000").forEach(key -> site.writeDocument(key, "1"));
+        BackupRestorer restorer = createRestorer(null, site, Key.of("key-1"));
+
+        RestoreReport plan = restorer.planRestore();
+        Stream.of("key-11", "key-14").forEach(key -> site.writeDocument(key, "2"));
+        site.writeDocument("key-15", null);
+        RestoreReport result = restorer.restoreDocuments(write -> {
+            if (write.key().equals(Key.of("key-13"))) {
+                site.writeDocument("key-13", "2");
+            }
+            return site.sendWrite(write);
+        });
+
+        assertThat(plan.created().firstKeys()).containsExactly("key-10", "key-11");
+        assertThat(plan.replaced().firstKeys()).containsExactly("key-12", "key-13");
+        assertThat(List.of(plan.identicalCount(), plan.extraCount())).containsExactly(7L, 1L);
+        assertThat(result.skipped().firstKeys()).containsExactly("key-11", "key-13", "key-14", "key-15");
+        assertThat(site.getBodies())
+                .containsAllEntriesOf(Map.of(
+                        "key-10", "0", "key-11", "2", "key-12", "0", "key-13", "2", "key-14", "2", "key-1000", "1"))
+                .doesNotContainKeys("key-15", "key-20");
+    }
+
+    @Test
+    void stopsRestoreAtFailedWrite() throws IOException {
+        BackupRestorer restorer = createRestorer(createBackup().id(), new FakeSite(4), null);
+        restorer.planRestore();
+        var failure = CompletableFuture.completedFuture(new WriteOutcome(WriteOutcome.Status.FAILED, "disk is full"));
+
+        assertThatThrownBy(() -> restorer.restoreDocuments(_ -> failure)).hasMessageContaining("disk is full");
+    }
+
+    @Test
+    void refusesNewerFormat() throws IOException {
+        ChecksummedFiles.writeText(directory.getPath(1, "manifest"), "{\"format_version\":2,\"id\":{}}");
+
+        assertThatThrownBy(this::createBackup).hasMessageContaining("format_version=2");
+        assertThatThrownBy(() -> restoreIntoEmptySite(null, 4)).hasMessageContaining("format_version=2");
+    }
+
+    @Test
+    void loadRejectsOutputOfKilledOrFailedExport() throws IOException {
+        var outputs = new ArrayList<byte[]>();
+        var output = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                super.write(bytes, offset, length);
+                outputs.add(toByteArray());
+            }
+        };
+        new Exporter(new SiteScanner(site, 2), output).exportDocuments(null);
+        byte[] completeOutput = outputs.removeLast();
+        output.reset();
+        site.lostKeys.add("key-7");
+
+        assertThatThrownBy(() -> new Exporter(new SiteScanner(site, 2), output).exportDocuments(null))
+                .hasMessageContaining("key-7");
+
+        var target = new FakeSite(4);
+        assertThat(loadRecords(completeOutput, target).error()).isNull();
+        assertThat(target.getBodies()).isEqualTo(site.getBodies());
+        assertThat(outputs)
+                .hasSizeGreaterThan(4)
+                .allSatisfy(
+                        bytes -> assertThat(loadRecords(bytes, target).error()).isNotNull());
+    }
+
+    private BackupSummary createBackup() throws IOException {
+        var conflicts = new ConflictExportLine.Summary(false, isConflictLogReachable, 0, 0, 0, List.of(), List.of());
+        return inspectBackup(
+                new BackupCreator(directory, new SiteScanner(site, 1), "east", _ -> conflicts).createBackup(false));
+    }
+
+    private BackupSummary inspectBackup(int id) {
+        return BackupSummary.inspectBackup(directory, id, /* verifiesChecksums= */ true);
+    }
+
+    private BackupRestorer createRestorer(Integer id, FakeSite target, Key keyPrefix) throws IOException {
+        return new BackupRestorer(directory, id, new SiteScanner(target, 2), keyPrefix);
+    }
+
+    private Map<String, String> restoreIntoEmptySite(Integer id, int partitionCount) throws IOException {
+        var target = new FakeSite(partitionCount);
+        BackupRestorer restorer = createRestorer(id, target, null);
+        RestoreReport plan = restorer.planRestore();
+        assertThat(restorer.restoreDocuments(target::sendWrite).created().count())
+                .isEqualTo(plan.created().count());
+        return target.getBodies();
+    }
+
+    private static LoadResult loadRecords(byte[] input, FakeSite target) throws IOException {
+        return new BulkLoader(target::sendWrite, false)
+                .loadRecords(new RecordReader(new ByteArrayInputStream(input), null), _ -> {});
+    }
+}

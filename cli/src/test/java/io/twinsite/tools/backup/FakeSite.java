@@ -1,0 +1,130 @@
+package io.twinsite.tools.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.protocol.scan.ScanKey;
+import io.twinsite.protocol.scan.ScannedDocument;
+import io.twinsite.tools.ToolException;
+import io.twinsite.tools.load.ContentWrite;
+import io.twinsite.tools.load.WriteOutcome;
+import io.twinsite.tools.scan.PageSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** An in-memory site with small pages. It accepts every cursor, as a cluster that has reissued its sequences does. */
+final class FakeSite implements PageSource {
+    private static final int POSITION_COUNT = 8;
+
+    private final int partitionCount;
+    private final TreeMap<ScanKey, ScannedDocument> documents = new TreeMap<>();
+    final Set<Integer> unavailablePartitions = new HashSet<>();
+    final Set<Integer> scannedPartitions = new HashSet<>();
+    final Set<String> lostKeys = new HashSet<>();
+    boolean acceptsResumedCursors = true;
+    private long timestamp;
+    private long sequence;
+
+    FakeSite(int partitionCount) {
+        this.partitionCount = partitionCount;
+    }
+
+    /** A null {@code body} writes a tombstone. */
+    synchronized void writeDocument(String key, String body) {
+        Content content = body == null ? null : Content.ofRaw(Content.JSON_FLAGS, body.getBytes(UTF_8));
+        timestamp++;
+        documents.put(
+                toScanKey(key),
+                new ScannedDocument(toScanKey(key), new Version(timestamp, Site.EAST), timestamp, ++sequence, content));
+    }
+
+    void purgeDocument(String key) {
+        documents.remove(toScanKey(key));
+    }
+
+    void eraseHistory() {
+        documents.clear();
+        sequence = 0;
+    }
+
+    Map<String, String> getBodies() {
+        return documents.values().stream()
+                .filter(document -> document.content() != null)
+                .collect(Collectors.toMap(
+                        document -> document.getKey().toString(),
+                        document -> new String(document.content().body(), UTF_8)));
+    }
+
+    synchronized CompletableFuture<WriteOutcome> sendWrite(ContentWrite write) {
+        ScannedDocument current = documents.get(toScanKey(write.key().toString()));
+        long currentCas = current == null || current.content() == null ? 0 : current.cas();
+        if (write.mode() != ContentWrite.Mode.UPSERT && write.expectedCas() != currentCas) {
+            return CompletableFuture.completedFuture(new WriteOutcome(WriteOutcome.Status.REJECTED, ""));
+        }
+        writeDocument(write.key().toString(), new String(write.content().body(), UTF_8));
+        return CompletableFuture.completedFuture(WriteOutcome.WRITTEN);
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return partitionCount;
+    }
+
+    @Override
+    public synchronized PartitionPage fetchPage(int partition, String cursor, Key keyPrefix) {
+        long[] fields = Stream.of(requireNonNullElse(cursor, "0,0,0").split(","))
+                .mapToLong(Long::parseLong)
+                .toArray();
+        long afterSequence = fields[0];
+        long position = fields[1];
+        long startSequence = position == 0 ? sequence : fields[2];
+        if (position > 0 && unavailablePartitions.contains(partition)) {
+            throw new ToolException("unavailable: partition=" + partition);
+        }
+        scannedPartitions.add(partition);
+        Predicate<ScanKey> isInPage =
+                scanKey -> scanKey.position() == position && scanKey.key().getPartition(partitionCount) == partition;
+        List<ScannedDocument> range = documents.values().stream()
+                .filter(document -> isInPage.test(document.scanKey())
+                        && !lostKeys.contains(document.getKey().toString()))
+                .toList();
+        boolean isLast = position == POSITION_COUNT - 1;
+        return PartitionPage.fromBytes(new PartitionPage(
+                        range.stream()
+                                .filter(document -> document.changeSequence() > afterSequence
+                                        && ScanKey.hasPrefix(document.getKey(), keyPrefix))
+                                .toList(),
+                        lostKeys.stream()
+                                .map(FakeSite::toScanKey)
+                                .filter(isInPage)
+                                .map(scanKey -> Optional.of(scanKey.key()))
+                                .toList(),
+                        range.stream().mapToLong(ScannedDocument::computeDigest).sum(),
+                        startSequence,
+                        isLast ? PartitionPage.END_POSITION : position + 1,
+                        isLast ? startSequence + ",0,0" : afterSequence + "," + (position + 1) + "," + startSequence)
+                .toBytes());
+    }
+
+    @Override
+    public boolean isCursorValid(int partition, String cursor) {
+        return acceptsResumedCursors;
+    }
+
+    private static ScanKey toScanKey(String key) {
+        return new ScanKey(Math.floorMod(key.hashCode(), POSITION_COUNT), Key.of(key));
+    }
+}

@@ -1,0 +1,224 @@
+package io.twinsite.distribution.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.netty.channel.EventLoopGroup;
+import io.twinsite.distribution.fixture.CommandResult;
+import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.files.Directories;
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.protocol.http.ApiHeaders;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.protocol.kv.PathSpec;
+import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.backup.BackupSummary;
+import io.twinsite.tools.kv.KvClient;
+import io.twinsite.tools.kv.KvRequest;
+import io.twinsite.tools.local.LocalCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recovers from a mass delete and from the loss of both sites. Documents are checked through the client ports. */
+class BackupIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private static final int SHIPMENT_COUNT = 50_000;
+    private static final int BATCH_SIZE = 1000;
+    private static final Key BINARY_KEY = new Key(new byte[] {-1, '/', 0});
+
+    @TempDir
+    Path directory;
+
+    /** A document as a client reads it; {@code attributes} is the text of its metadata from that field on. */
+    private record DocumentState(ByteBuffer body, String flags, String attributes) {}
+
+    @Test
+    void undoesMassDeleteAtBothSites() throws IOException {
+        sendShipmentRequests("east", key -> KvRequest.ofUpsert(key, getShipmentBody(key)));
+        CLUSTER.putDocument("east", "truck-1", "old");
+        createBackup();
+        sendShipmentRequests("east", KvRequest::ofRemove);
+        CLUSTER.putDocument("east", "shipment-7", "overwritten");
+        CLUSTER.putDocument("east", "shipment-new", "new");
+        CLUSTER.putDocument("east", "truck-1", "new");
+        CLUSTER.getNode("east-1").kill();
+        BackupSummary increment = createBackup();
+        CLUSTER.startNodes("east-1");
+        CLUSTER.assertSitesIdentical();
+
+        String plan = runBackup("restore", "--backup=1", "--key-prefix=shipment-", "--dry-run")
+                .assertSuccess()
+                .stdout();
+        String refusal = runBackup("restore", "--backup=1", "--key-prefix=shipment-")
+                .assertExitCode(1)
+                .stderr();
+        CommandResult restore = runBackup("restore", "--backup=1", "--key-prefix=shipment-", "--site=west", "--yes")
+                .assertSuccess();
+
+        assertThat(increment.requiredIds()).containsExactly(1);
+        assertThat(increment.deletedCount()).isEqualTo(SHIPMENT_COUNT - 1);
+        assertThat(plan)
+                .contains("create  49,999", "replace 1 documents that differ: shipment-7", "1 that the backup lacks");
+        assertThat(refusal).contains(plan, "--yes");
+        assertThat(restore.stdout()).contains("Created 49,999 documents and replaced 1");
+        CLUSTER.assertSitesIdentical();
+        sendShipmentRequests("east", KvRequest::ofGet)
+                .forEach((key, body) -> assertThat(body).isEqualTo(getShipmentBody(key)));
+        CLUSTER.assertDocument("east", "shipment-new", "new");
+        CLUSTER.assertDocument("east", "truck-1", "new");
+    }
+
+    @Test
+    void restoresExactDocumentsFromBackupAndExportAfterLossOfBothSites() throws IOException {
+        List<Key> keys = writeUnusualDocuments();
+        CLUSTER.getLink().cutLink();
+        CLUSTER.putDocument("east", "contested", "loser");
+        CLUSTER.putDocument("west", "contested", "winner");
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+        List<DocumentState> expectedStates = readDocuments("east", keys);
+        assertThat(createBackup().conflictCount()).isEqualTo(1);
+        String exportFile = directory.resolve("export.jsonl").toString();
+        CLUSTER.runTwinsite("export", "--output", exportFile).assertSuccess();
+        CLUSTER.runTwinsite("export", "--output", exportFile).assertExitCode(1);
+
+        LocalCluster cluster = CLUSTER.getLocalCluster();
+        Stream.of("west-1", "west-2", "west-3")
+                .forEach(name -> CLUSTER.getNode(name).kill());
+        assertThat(runBackup("create").assertExitCode(1).stdout())
+                .contains("incomplete", "conflict records may be missing");
+        Stream.of("east-1", "east-2").forEach(name -> CLUSTER.getNode(name).kill());
+        assertThat(runBackup("create", "--timeout=0s").assertExitCode(1).stderr())
+                .contains("cannot read partition");
+        cluster.kill();
+        assertThat(runBackup("list", "--verify").assertSuccess().stdout()).containsPattern("3 +unfinished");
+        cluster.getNodeNames().forEach(name -> Directories.deleteRecursively(cluster.getDataDirectory(name)));
+        cluster.start(LocalCluster.DEFAULT_START_TIMEOUT);
+        runBackup("restore", "--yes").assertSuccess();
+
+        CLUSTER.assertSitesIdentical();
+        assertThat(readDocuments("west", keys)).isEqualTo(expectedStates);
+        CLUSTER.assertDocument("west", "contested", "winner");
+        try (var conflicts = new ZstdInputStreamNoFinalizer(
+                Files.newInputStream(directory.resolve("backup-000001/conflicts.jsonl.zst")))) {
+            assertThat(conflicts.readAllBytes())
+                    .asString(UTF_8)
+                    .contains(Base64.getEncoder().encodeToString("loser".getBytes(UTF_8)));
+        }
+
+        keys.forEach(key -> putAttribute(key, "stale", "1"));
+        CLUSTER.runTwinsite("load", exportFile, "--overwrite").assertSuccess();
+        assertThat(readDocuments("east", keys)).isEqualTo(expectedStates);
+
+        createBackup();
+        keys.forEach(key -> putAttribute(key, "stale", "1"));
+        runBackup("restore", "--yes").assertSuccess();
+        assertThat(readDocuments("east", keys)).isEqualTo(expectedStates);
+    }
+
+    private BackupSummary createBackup() {
+        return runBackup("create", "--json").assertSuccess().parseJson(BackupSummary.class);
+    }
+
+    private CommandResult runBackup(String subcommand, String... options) {
+        return CLUSTER.runTwinsite(
+                Stream.concat(Stream.of("backup", subcommand, directory.toString()), Stream.of(options))
+                        .toArray(String[]::new));
+    }
+
+    private static List<Key> writeUnusualDocuments() {
+        byte[] largestBody = new byte[Limits.MAX_BODY_BYTES];
+        new SplittableRandom(1).nextBytes(largestBody);
+        Map<Key, byte[]> bodies = Map.of(
+                Key.of("largest"),
+                largestBody,
+                Key.of("empty"),
+                new byte[0],
+                Key.of("Köln \"1\""),
+                "{ \"dock\":\r\n1.10 }\n".getBytes(UTF_8),
+                BINARY_KEY,
+                new byte[] {0, -1, '\n'});
+        bodies.forEach((key, body) -> CLUSTER.getClient("east")
+                .fetchBytes(ApiRequest.put(getPath(key))
+                        .setHeader(ApiHeaders.DOCUMENT_FLAGS, Integer.toUnsignedString(-body.length))
+                        .setBody(body)));
+        putAttribute(Key.of("largest"), "route", "{ \"stop\": 1.10 }");
+        putAttribute(BINARY_KEY, "%60a.b%60", " [\n1]");
+        IntStream.rangeClosed(0, PathSpec.MAX_SPEC_COUNT)
+                .forEach(index -> putAttribute(BINARY_KEY, "name" + index, "null"));
+        return List.copyOf(bodies.keySet());
+    }
+
+    private static void putAttribute(Key key, String encodedName, String json) {
+        CLUSTER.getClient("east")
+                .fetchBytes(ApiRequest.put(getPath(key) + "/attributes/" + encodedName)
+                        .setBody(json));
+    }
+
+    private static List<DocumentState> readDocuments(String site, List<Key> keys) {
+        ApiClient client = CLUSTER.getClient(site);
+        return keys.stream()
+                .map(key -> {
+                    var response = client.fetchResponse(ApiRequest.get(getPath(key)));
+                    var metadata = new String(client.fetchBytes(ApiRequest.get(getPath(key) + "/metadata")), UTF_8);
+                    return new DocumentState(
+                            ByteBuffer.wrap(response.body()),
+                            response.headers()
+                                    .firstValue(ApiHeaders.DOCUMENT_FLAGS)
+                                    .orElseThrow(),
+                            metadata.substring(metadata.indexOf("\"attributes\"")));
+                })
+                .toList();
+    }
+
+    private static String getPath(Key key) {
+        return ApiPaths.DOCUMENT.replace("{key}", HexFormat.of().withPrefix("%").formatHex(key.getBytes()));
+    }
+
+    private static byte[] getShipmentBody(Key key) {
+        return ("{\"id\":\"" + key + "\",\"note\":\"" + "fragile ".repeat(40) + "\"}").getBytes(UTF_8);
+    }
+
+    /** Sends one request per shipment, asserts its success and returns the responses' values. */
+    private static Map<Key, byte[]> sendShipmentRequests(String site, Function<Key, KvRequest> requestFactory) {
+        var values = new HashMap<Key, byte[]>();
+        EventLoopGroup eventLoops = KvClient.createEventLoops(1);
+        try (var client = KvClient.connect(eventLoops.next(), CLUSTER.getClusterFile(), site)) {
+            for (int startIndex = 0; startIndex < SHIPMENT_COUNT; startIndex += BATCH_SIZE) {
+                IntStream.range(startIndex, startIndex + BATCH_SIZE)
+                        .mapToObj(index -> Key.of("shipment-" + index))
+                        .collect(Collectors.toMap(
+                                key -> key, key -> client.submitRequest(requestFactory.apply(key), Conditions.TIMEOUT)))
+                        .forEach((key, response) -> {
+                            assertThat(response.join().partitionOrStatus()).isEqualTo(KvStatus.SUCCESS);
+                            values.put(key, response.join().value());
+                        });
+            }
+        } finally {
+            KvClient.shutDownEventLoops(eventLoops);
+        }
+        return values;
+    }
+}

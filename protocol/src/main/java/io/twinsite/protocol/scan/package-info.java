@@ -1,0 +1,2 @@
+/** The binary format in which backups and exports read a partition's documents. */
+package io.twinsite.protocol.scan;

@@ -1,0 +1,96 @@
+package io.twinsite.server.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.server.NodeServices;
+import io.twinsite.server.gateway.DocumentGateway;
+import io.twinsite.server.http.ApiException;
+import io.twinsite.server.http.ApiRequest;
+import io.twinsite.server.http.ApiResponse;
+import io.twinsite.server.http.Route;
+import io.twinsite.server.security.Permission;
+import java.util.List;
+import java.util.Set;
+
+/** The endpoint that replaces a document's body, flags and user attributes in one write. */
+final class ContentRoutes {
+    private static final int MAX_REQUEST_BYTES = Limits.MAX_BODY_BYTES + Limits.MAX_ATTRIBUTE_BYTES + 64;
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    private final NodeServices services;
+    private final DocumentGateway documents;
+
+    ContentRoutes(NodeServices services, DocumentGateway documents) {
+        this.services = services;
+        this.documents = documents;
+    }
+
+    List<Route> getRoutes() {
+        return List.of(new Route(HttpMethod.PUT, ApiPaths.CONTENT, Permission.WRITE, this::putContent)
+                .withMaxBodyBytes(MAX_REQUEST_BYTES));
+    }
+
+    // The write names the attributes that it removes, so it is conditional on the document from which they were read.
+    private ApiResponse putContent(ApiRequest request) {
+        Key key = request.parameters().getKey();
+        Content content = decodeContent(request.body());
+        Condition condition = DocumentHeaders.findCondition(request).orElse(Condition.NONE);
+        for (int attemptCount = 1; ; attemptCount++) {
+            Response.Found current =
+                    documents.inspectKey(services.self().site(), key).found();
+            Request.Write write = ContentWrites.createWrite(
+                    key, content, current, services.storage().getClusterVersion());
+            if (!isImplied(condition, write.condition())) {
+                throw new ApiException(
+                        ProblemCode.PRECONDITION_FAILED, "the document fails the request's condition: key=" + key);
+            }
+            Response response = documents.executeRequest(write);
+            if (attemptCount == MAX_ATTEMPT_COUNT || !isFailedCondition(response)) {
+                return StoreResponses.toWriteResponse(response, true);
+            }
+        }
+    }
+
+    private static boolean isImplied(Condition requested, Condition actual) {
+        return requested.equals(Condition.NONE)
+                || requested.equals(actual)
+                || (requested.equals(Condition.EXISTS) && !actual.equals(Condition.ABSENT));
+    }
+
+    private static boolean isFailedCondition(Response response) {
+        return response instanceof Response.Failure failure
+                && Set.of(ErrorCode.EXISTS, ErrorCode.NOT_FOUND, ErrorCode.CAS_MISMATCH)
+                        .contains(failure.code());
+    }
+
+    private static Content decodeContent(byte[] body) {
+        try {
+            ByteReader reader = PartitionPage.createVersionedReader(body);
+            Content content = Content.readFrom(reader);
+            if (reader.hasRemaining() || content.encoding() != Content.RAW) {
+                throw new MalformedDataException("expected one uncompressed content: encoding=%d, trailing_bytes=%d"
+                        .formatted(content.encoding(), reader.getRemainingBytes()));
+            }
+            for (String name : content.userAttributes().toMap().keySet()) {
+                if (Attributes.isLocalName(name)) {
+                    throw new MalformedDataException("attribute is site-local: name=" + name);
+                }
+            }
+            return content;
+        } catch (MalformedDataException exception) {
+            throw ApiException.ofInvalidRequest("content is invalid: " + exception.getMessage());
+        }
+    }
+}

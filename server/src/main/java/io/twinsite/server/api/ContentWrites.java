@@ -1,0 +1,71 @@
+package io.twinsite.server.api;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.server.http.ApiException;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the write that replaces a document's body, flags and user attributes at once. */
+final class ContentWrites {
+    /** What an {@link Update.Edit} of an absent document starts from. */
+    private static final Content ABSENT_CONTENT = Content.ofRaw(Content.JSON_FLAGS, new byte[0]);
+
+    private ContentWrites() {}
+
+    /** Returns the condition that the document is still {@code current}, which is null if it was absent. */
+    static Condition getUnchangedCondition(Response.@Nullable Found current) {
+        return current == null || current.document().metadata().deleted()
+                ? Condition.ABSENT
+                : Condition.ofCas(current.document().metadata().cas());
+    }
+
+    /** Returns a write of {@code content} that requires the document to be still {@code current}. */
+    static Request.Write createWrite(
+            Key key, Content content, Response.@Nullable Found current, ClusterVersion clusterVersion) {
+        Condition condition = getUnchangedCondition(current);
+        Content currentContent = current == null || condition.equals(Condition.ABSENT)
+                ? ABSENT_CONTENT
+                : current.document().content();
+        return new Request.Write(key, createUpdate(content, currentContent, clusterVersion), condition);
+    }
+
+    private static Update createUpdate(Content content, Content currentContent, ClusterVersion clusterVersion) {
+        if (content.userAttributes().equals(Attributes.EMPTY)) {
+            return new Update.Put(content.flags(), content.body());
+        }
+        var edits = new ArrayList<AttributeEdit>();
+        currentContent
+                .userAttributes()
+                .toMap()
+                .keySet()
+                .forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
+        content.userAttributes()
+                .toMap()
+                .forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));
+        if (content.flags() == currentContent.flags()) {
+            return new Update.Edit(edits, content.body());
+        }
+        if (!clusterVersion.isActive(ClusterVersion.V2)) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "a document with attributes and other flags can be restored once every node is upgraded: flags=%d, current_flags=%d"
+                            .formatted(content.flags(), currentContent.flags()));
+        }
+        return new Update.Edit(edits, content.body(), false, content.flags());
+    }
+
+    // Needless quotes could make the path longer than the one that created the attribute, and exceed the path limit.
+    private static String quoteName(String name) {
+        boolean needsQuotes = name.contains(".") || name.contains("[") || name.contains("`");
+        return needsQuotes ? "`" + name.replace("`", "``") + "`" : name;
+    }
+}
