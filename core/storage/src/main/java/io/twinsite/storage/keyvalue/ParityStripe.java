@@ -53,7 +53,7 @@ final class ParityStripe {
     byte[] encodeStripe() {
         var buffer = ByteBuffer.allocate(getEncodedBytes(coveredBytes));
         buffer.putInt(0).putInt(FORMAT_VERSION).putInt(coveredBytes);
-        Arrays.stream(sectorChecksums).forEach(buffer::putInt);
+        Arrays.stream(sectorChecksums, 0, getSectorCount()).forEach(buffer::putInt);
         buffer.put(parity, 0, buffer.remaining());
         return buffer.putInt(0, computeChecksum(buffer.array(), Integer.BYTES, buffer.limit() - Integer.BYTES))
                 .array();
@@ -67,8 +67,10 @@ final class ParityStripe {
     void appendBytes(byte[] row, int byteCount) {
         int firstSector = coveredBytes / SECTOR_BYTES;
         coveredBytes += byteCount;
-        sectorChecksums = Arrays.copyOf(sectorChecksums, Math.ceilDiv(coveredBytes, SECTOR_BYTES));
-        for (int sector = firstSector; sector < sectorChecksums.length; sector++) {
+        if (sectorChecksums.length < getSectorCount()) {
+            sectorChecksums = Arrays.copyOf(sectorChecksums, Math.max(getSectorCount(), 2 * sectorChecksums.length));
+        }
+        for (int sector = firstSector; sector < getSectorCount(); sector++) {
             sectorChecksums[sector] ^= computeSectorChecksum(row, sector * SECTOR_BYTES % ROW_BYTES);
         }
         for (int index = 0; index < ROW_BYTES; index++) {
@@ -79,7 +81,7 @@ final class ParityStripe {
     /** {@code data} holds the covered bytes, and zeros up to the end of their last sector. */
     BitSet findDamagedSectors(byte[] data) {
         var damagedSectors = new BitSet();
-        for (int sector = 0; sector < sectorChecksums.length; sector++) {
+        for (int sector = 0; sector < getSectorCount(); sector++) {
             damagedSectors.set(sector, computeSectorChecksum(data, sector * SECTOR_BYTES) != sectorChecksums[sector]);
         }
         return damagedSectors;
@@ -100,6 +102,10 @@ final class ParityStripe {
             System.arraycopy(restored, 0, data, sectorOffset, SECTOR_BYTES);
         }
         return isRestored;
+    }
+
+    private int getSectorCount() {
+        return Math.ceilDiv(coveredBytes, SECTOR_BYTES);
     }
 
     private static int computeSectorChecksum(byte[] bytes, int offset) {
