@@ -18,6 +18,8 @@ final class LeadershipTransfer {
     private final FollowerSet followers;
     private @Nullable FollowerProgress target;
     private long deadlineMillis;
+    private long maxDeadlineMillis;
+    private long observedCommitIndex;
     private long nextAttemptMillis;
 
     LeadershipTransfer(Replica replica, FollowerSet followers) {
@@ -39,6 +41,8 @@ final class LeadershipTransfer {
                 && followers.isCaughtUp(targetId)) {
             target = followers.findFollower(targetId);
             deadlineMillis = shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
+            maxDeadlineMillis = shard.getNowMillis() + shard.settings.getSettleTimeMillis();
+            observedCommitIndex = replica.getCommitIndex();
             shard.dirtyGroups.add(replica.groupId);
         }
         return target != null && target.peer.nodeId == targetId;
@@ -71,7 +75,7 @@ final class LeadershipTransfer {
     /** Starts or abandons a transfer, and returns whether one is under way or may become possible by itself. */
     boolean tick() {
         if (target != null) {
-            if (shard.getNowMillis() >= deadlineMillis) {
+            if (shard.getNowMillis() >= deadlineMillis && !tryExtendDeadline()) {
                 target = null;
                 nextAttemptMillis = shard.getNowMillis() + shard.settings.getSettleTimeMillis();
             }
@@ -93,6 +97,16 @@ final class LeadershipTransfer {
         return deadlineMillis - shard.getNowMillis() <= shard.settings.getRetryIntervalMillis() / 2
                 && replica.getCommitIndex() == lastIndex
                 && replica.log.getDurableIndex() < lastIndex;
+    }
+
+    /** An ineligible leader keeps draining while entries commit: a large entry takes one round trip per fragment. */
+    private boolean tryExtendDeadline() {
+        if (!shard.isLeadershipEligible() && replica.getCommitIndex() > observedCommitIndex) {
+            observedCommitIndex = replica.getCommitIndex();
+            deadlineMillis =
+                    Math.min(maxDeadlineMillis, shard.getNowMillis() + shard.settings.getRetryIntervalMillis());
+        }
+        return shard.getNowMillis() < deadlineMillis;
     }
 
     private void startTransferToBetterLeader() {

@@ -1,0 +1,32 @@
+# Node health
+
+## Problem
+
+Raft reacts only to silence. A node that was stopped for 400 ms of every 500 kept its 341 leaderships with no alert: `bench --scenario node-fault` measured a write p99 of 420 ms and a lag p99 of 942 ms for as long as that lasted. A slow disk, a slow network and a cut from the other site behaved alike.
+
+## Options
+
+| Question | Chosen | Rejected, by reasoning and not by measurement |
+|---|---|---|
+| Who judges | Each node, from its peers' replies | A coordinator, which can be the bad node itself |
+| Threshold | Relative to most peers, so only a minority can be an outlier | Absolute limits, which uniform overload exceeds everywhere |
+| Where | The control thread and the log writer | Raft heartbeats: they include the shard's queue, so the busiest node would shed its load onto the next |
+| Probes | Four nodes per 100 ms in rotation: 80 frames/s per node at any size | All nodes: 1,900 frames/s per node at 2 x 48 |
+| Sync latency | Weighted by duration | The median sync, which is fast on a disk that is throttled in bursts |
+
+## What failed
+
+- **Stale confirmations.** Peers first confirmed any path that they did not know to be broken. That passed with three nodes per site. With 48 a rotation takes 2.4 s, and a cut of the whole link made healthy nodes count as cut off. Three witnesses now probe the disputed path, and confirm only a recent reply.
+- **The transfer's 250 ms timeout.** In 19 of 1,000 simulated trials a leadership stayed; those examined had a 600 ms sync. With its entry cache full a leader applies only what it has synced, so its log never drained. Extending the timeout did not help, because background entries kept arriving. It now hands over once everything is committed.
+- **Large entries on a slow network** commit one fragment per round trip, which also outlasted the timeout. An ineligible leader now extends it while entries commit, to at most 2 s.
+
+## Results
+
+One run each of 8cad2b63: 2 x 3 nodes on one busy machine, 1,024 partitions, 1,000 writes/s per site, emulated faults. The status is sampled once a second.
+
+| Fault | Leaderships moved within | Write p99, ms: normal / after 5 s | Lag p99, ms: normal / after 5 s | Unknown outcomes |
+|---|--:|--:|--:|--:|
+| 600 ms sync | 3.5 s | 14.5 / 14.9 | 58 / 58 | 19 |
+| Stopped 400 ms of 500 | 4.5 s | 11.0 / 24.1 | 52 / 67 | 13 |
+| 50 ms of delay | 3.5 s | 10.7 / 12.7 | 60 / 57 | 1 |
+| Cut from the other site | 3.5 s | 11.0 / 20.7 | 54 / 75 | 8 |
