@@ -5,6 +5,7 @@ import io.twinsite.simulation.check.Invariants;
 import io.twinsite.simulation.check.Quiescence;
 import io.twinsite.simulation.check.Violation;
 import io.twinsite.simulation.cluster.ClusterSettings;
+import io.twinsite.simulation.cluster.PlacementSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
@@ -63,7 +64,6 @@ public final class Simulation {
         this.logger = logger;
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite));
-        cluster.enableCoordinators();
         var profile = Profile.ofSeed(seed);
         cluster.setCpuSlowdownFactor(profile.getCpuSlowdownFactor());
         isPlanned = Math.floorMod(seed, PLANNED_RUN_PERIOD) == PLANNED_RUN_PERIOD - 1;
@@ -95,8 +95,13 @@ public final class Simulation {
     }
 
     private void runPhases() {
-        cluster.getNodes().forEach(SimulatedNode::startProcess);
         boolean hasDegradationTrial = !isPlanned && scheduler.drawBoolean(DEGRADATION_TRIAL_PROBABILITY);
+        // A trial's fault must be shorter than the delay after which an unreachable node is replaced.
+        PlacementSettings placement = hasDegradationTrial
+                ? PlacementSettings.DEFAULTS
+                : cluster.getSettings().placement();
+        cluster.enableCoordinators(placement.replacementDelay());
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
         if (hasDegradationTrial) {
             runFor(DegradationTrial.PREPARATION_TIME);
         }

@@ -41,6 +41,7 @@ public final class SimulatedCluster {
     private Consumer<Replica> applyListener = _ -> {};
     private int cpuSlowdownFactor;
     private boolean hasCoordinators;
+    private Duration replacementDelay = Duration.ZERO;
 
     public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
         this.scheduler = scheduler;
@@ -137,8 +138,13 @@ public final class SimulatedCluster {
     }
 
     /** Gives every process that starts from now on a placement coordinator. */
-    public void enableCoordinators() {
+    public void enableCoordinators(Duration replacementDelay) {
+        this.replacementDelay = replacementDelay;
         hasCoordinators = true;
+    }
+
+    Duration getReplacementDelay() {
+        return replacementDelay;
     }
 
     boolean hasCoordinators() {

@@ -42,7 +42,7 @@ final class SimulatedPlacement {
         this.siteNodes = cluster.getNodes(node.getId().site());
         var settings = cluster.getSettings().placement();
         this.coordinator = new PlacementCoordinator(
-                node.getId().number(), settings.layout(), settings.replacementDelay(), clock, this::describeMembers);
+                node.getId().number(), settings.layout(), cluster.getReplacementDelay(), clock, this::describeMembers);
     }
 
     void schedulePoll() {
