@@ -119,7 +119,7 @@ public final class AdmissionController {
     public AdmissionController(Host host, WorkQueue workQueue, int shardCount) {
         this.host = host;
         this.workQueue = workQueue;
-        this.prefetches = new PrefetchQueue(host::prefetchDocument, host::runLater);
+        this.prefetches = new PrefetchQueue(host::prefetchDocument, host::runLater, host::getMonotonicNanos);
         this.largeWrites = new LargeWriteQueue(host, shardCount);
     }
 

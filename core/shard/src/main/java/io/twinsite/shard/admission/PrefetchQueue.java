@@ -1,5 +1,7 @@
 package io.twinsite.shard.admission;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Request;
 import java.util.ArrayList;
@@ -15,37 +17,45 @@ import java.util.function.BiPredicate;
  */
 final class PrefetchQueue {
     /** Beyond this, an urgent request runs at once and waits for the disk. */
-    static final int MAX_WAITING_COUNT = 1024;
+    static final int MAX_WAITING_COUNT = 4096;
 
     /** Limits the requests' size in the same way, because no other budget counts a body while it waits here. */
     static final int MAX_WAITING_BYTES = 32 << 20;
 
-    private record WaitingRequest(Runnable action, int sizeBytes) {}
+    /** Drains and inbound streams share the disk's queue with these loads, and wait for several loads in a row. */
+    static final long TARGET_LOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Keeps the engine's load threads busy. */
+    private static final int MIN_LOAD_LIMIT = 16;
+
+    /** A load reports its delay a whole queue late, so a step of 1 would overshoot the target twofold. */
+private static final double LIMIT_STEP_PER_LOAD = 0.5;
+
+private record WaitingRequest(Runnable action, int sizeBytes, long startNanos) {}
 
     private final BiPredicate<Request, Runnable> prefetcher;
     private final Executor shardExecutor;
     private final Map<Key, List<WaitingRequest>> waitingByKey = new HashMap<>();
-    private int waitingCount;
+    private final LongSupplier monotonicClock; private double loadLimit = MIN_LOAD_LIMIT; private int waitingCount;
     private int waitingBytes;
 
     /** {@code prefetcher} behaves as {@link AdmissionController.Host#prefetchDocument}. */
-    PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor) {
+    PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor, LongSupplier monotonicClock) { this.monotonicClock = monotonicClock;
         this.prefetcher = prefetcher;
         this.shardExecutor = shardExecutor;
     }
 
-    boolean isFull() {
-        return waitingCount >= MAX_WAITING_COUNT;
-    }
+/** Returns whether only urgent requests may be added. */
+boolean isFull() { return waitingByKey.size() >= loadLimit || waitingCount >= MAX_WAITING_COUNT / 2; }
 
     void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
         Key key = request.key();
-        if (isFull() || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
+        if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key);
             action.run();
         } else if (waitingByKey.containsKey(key)
                 || prefetcher.test(request, () -> shardExecutor.execute(() -> runWaitingRequests(key)))) {
-            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new WaitingRequest(action, sizeBytes));
+            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new WaitingRequest(action, sizeBytes, monotonicClock.getAsLong()));
             waitingBytes += sizeBytes;
             waitingCount++;
         } else {
@@ -56,11 +66,19 @@ final class PrefetchQueue {
     private void runWaitingRequests(Key key) {
         List<WaitingRequest> requests = waitingByKey.remove(key);
         if (requests != null) {
-            waitingCount -= requests.size();
+            adjustLoadLimit(monotonicClock.getAsLong() - requests.getFirst().startNanos()); waitingCount -= requests.size();
             for (WaitingRequest request : requests) {
                 waitingBytes -= request.sizeBytes();
                 request.action().run();
             }
+        }
+    }
+
+private void adjustLoadLimit(long loadNanos) {
+        if (loadNanos > TARGET_LOAD_NANOS) {
+            loadLimit = Math.max(MIN_LOAD_LIMIT, loadLimit - LIMIT_STEP_PER_LOAD);
+        } else if (waitingByKey.size() >= loadLimit / 4) {
+            loadLimit += LIMIT_STEP_PER_LOAD;
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.twinsite.shard.admission;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
@@ -14,9 +17,9 @@ class PrefetchQueueTest {
 
     private final List<Runnable> loadCallbacks = new ArrayList<>();
     private final List<Integer> executedRequests = new ArrayList<>();
-    private boolean isCold = true;
+    private long nowNanos; private boolean isCold = true;
     private final PrefetchQueue queue =
-            new PrefetchQueue((_, onLoaded) -> isCold && loadCallbacks.add(onLoaded), Runnable::run);
+            new PrefetchQueue((_, onLoaded) -> isCold && loadCallbacks.add(onLoaded), Runnable::run, () -> nowNanos);
 
     @Test
     void keepsOrderOfOneKeyWithoutDelayingOtherKeys() {
@@ -41,6 +44,25 @@ class PrefetchQueueTest {
         assertThat(executedRequests).isEqualTo(expected);
         loadCallbacks.forEach(Runnable::run);
         assertThat(executedRequests).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 20, 100})
+    void keepsDiskBusyAndItsQueueShortUnderFloodOfColdKeys(int loadsPerTurn) {
+        int turnMillis = 10;
+
+        for (int turn = 0; turn < 300; turn++) {
+            for (int index = 0; !queue.isFull(); index++) {
+                submitRequest(Key.of("key-" + turn + "-" + index), index);
+            }
+            if (turn > 10) {
+                assertThat(loadCallbacks.size() * turnMillis / loadsPerTurn).as("wait of a drain's load in ms").isBetween(turnMillis, 100);
+            }
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(turnMillis);
+            for (int count = 0; count < loadsPerTurn && !loadCallbacks.isEmpty(); count++) {
+                loadCallbacks.removeFirst().run();
+            }
+        }
     }
 
     @Test
