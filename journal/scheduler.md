@@ -66,3 +66,10 @@ Under overload the new code completed 7% less and refused more. Clients waited u
 servers' mean request time was below 90 ms; the report does not separate the sites. Earlier runs of one version after the
 other, without the larger reads, gave 185,000 writes/s for the old code and 144,000 and 125,000 for the new, and in a surge
 a p99 of 0.3 against 6 s. The machine's load doubled between them, so they prove neither a loss nor its absence.
+
+## Cold documents
+
+The first version let 1,024 requests per shard wait for the disk. On an overloaded machine a load then took 0.6 s, for
+drains and inbound streams too, whose share of the thread does not help them there. The number of loads now follows their
+delay, with a target of 50 ms. In that run `bench` reported 22 late deferred writes. Its three samples were replicated
+writes, whose figure [includes refused reads](lock-deadline.md), so the nodes now export `lock_drain` themselves.

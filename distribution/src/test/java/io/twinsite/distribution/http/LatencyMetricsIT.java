@@ -39,6 +39,7 @@ class LatencyMetricsIT {
 
         // No request needs to wait at this rate.
         assertThat(seconds.remove("admission_queue")).isNotNegative();
+        assertThat(seconds.remove("lock_drain")).isNotNegative();
         assertThat(seconds)
                 .containsKeys(
                         "read_request",

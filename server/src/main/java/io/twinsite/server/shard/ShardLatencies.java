@@ -3,6 +3,7 @@ package io.twinsite.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.LatencyHistogram;
+import io.twinsite.shard.Shard;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -17,6 +18,7 @@ public final class ShardLatencies {
         WRITE_LOAD("The part of a write's request time in which it waits for admission and for its document."),
         ADMISSION_QUEUE("The wait of each request that its shard could not start at once."),
         WRITE_COMMIT("The rest of a write's request time: any wait for a lock, the proposal and a majority's syncs."),
+        LOCK_DRAIN("From a lock's release or expiry until the last write of its queue is proposed."),
         SHARD_TURN("From the first input of a shard's turn to the end of its flush."),
         SHARD_WAKE_UP("From the end of a write-ahead log sync until the shard's thread handles it."),
         STREAM("From the commit of a sampled write until the other site's acknowledgement arrives.");
@@ -34,9 +36,10 @@ public final class ShardLatencies {
 
     private final Map<Stage, LatencyHistogram> histograms = new EnumMap<>(Stage.class);
 
-    ShardLatencies(LatencyHistogram streamLatency, LatencyHistogram admissionDelay) {
-        histograms.put(Stage.STREAM, streamLatency);
-        histograms.put(Stage.ADMISSION_QUEUE, admissionDelay);
+    ShardLatencies(Shard shard) {
+        histograms.put(Stage.STREAM, shard.getReplicator().getStreamLatency());
+        histograms.put(Stage.ADMISSION_QUEUE, shard.getAdmission().getDelays());
+        histograms.put(Stage.LOCK_DRAIN, shard.getStoreContext().getDrainTimes());
         for (Stage stage : Stage.values()) {
             histograms.computeIfAbsent(stage, _ -> new LatencyHistogram());
         }

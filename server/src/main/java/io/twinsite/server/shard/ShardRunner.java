@@ -57,8 +57,7 @@ public final class ShardRunner implements PeerListener {
         turns = new TurnScheduler(eventLoop, this::flushShard);
         lane = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
         shard = shardFactory.apply(lane::sendFrame, input -> eventLoop.execute(() -> deliverInput(input)));
-        latencies = new ShardLatencies(
-                shard.getReplicator().getStreamLatency(), shard.getAdmission().getDelays());
+        latencies = new ShardLatencies(shard);
     }
 
     public EventLoop getEventLoop() {

@@ -1,9 +1,11 @@
 package io.twinsite.partition.proposal;
 
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.DamagedDocumentException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a leader's long job in batches in the time slices of its class, and waits for their commit if memory is short. */
 public final class BatchTask {
@@ -14,6 +16,8 @@ public final class BatchTask {
     private final LeaderState state;
     private final WorkQueue queue;
     private final Job job;
+    private final @Nullable LatencyHistogram runTimes;
+    private long startNanos;
     private boolean hasWork;
     private boolean isQueued;
     private int uncommittedBatchCount;
@@ -37,10 +41,14 @@ public final class BatchTask {
         this.queue = state.getContext().getScheduler().getQueue(workClass);
         this.state = state;
         this.job = job;
+        this.runTimes = workClass == WorkClass.LOCK_DRAIN ? state.getContext().getDrainTimes() : null;
     }
 
     /** Runs the job until it reports no more work. Does nothing more if it is already running. */
     public void start() {
+        if (!hasWork) {
+            startNanos = state.getContext().getMonotonicNanos();
+        }
         hasWork = true;
         queueBatch();
     }
@@ -82,6 +90,8 @@ public final class BatchTask {
                     uncommittedBatchCount--;
                     queueBatch();
                 });
+            } else if (runTimes != null) {
+                runTimes.recordNanos(state.getContext().getMonotonicNanos() - startNanos);
             }
         }
         queueBatch();

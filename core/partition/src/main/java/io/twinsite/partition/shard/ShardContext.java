@@ -3,6 +3,7 @@ package io.twinsite.partition.shard;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.compression.BodyCompressor;
@@ -37,6 +38,7 @@ public final class ShardContext {
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
+    private final LatencyHistogram drainTimes = new LatencyHistogram();
     private final ShardScheduler scheduler;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
@@ -162,6 +164,11 @@ public final class ShardContext {
 
     public AdmissionControl getAdmission() {
         return admission;
+    }
+
+    /** Returns the times from the end of a lock until its queue was drained. Thread-safe. */
+    public LatencyHistogram getDrainTimes() {
+        return drainTimes;
     }
 
     public ShardScheduler getScheduler() {

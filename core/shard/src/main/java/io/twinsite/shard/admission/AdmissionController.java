@@ -68,11 +68,11 @@ public final class AdmissionController {
     /** A request that has not reached its partition. It runs once its document is in memory. */
     private final class PendingRequest implements Runnable {
         final Request request;
-        final RequestCallback callback;
+        final CountingCallback callback;
         final int sizeBytes;
         long enqueueNanos;
 
-        PendingRequest(Request request, RequestCallback callback) {
+        PendingRequest(Request request, CountingCallback callback) {
             this.request = request;
             this.callback = callback;
             this.sizeBytes = RequestSizes.estimateHeapBytes(request);
@@ -87,6 +87,7 @@ public final class AdmissionController {
     // This holds no request, because a write's callback may wait for a lock while its body is on disk.
     private final class CountingCallback implements RequestCallback {
         private final Consumer<Response> callback;
+        boolean isRedirected;
 
         CountingCallback(Consumer<Response> callback) {
             this.callback = callback;
@@ -99,6 +100,8 @@ public final class AdmissionController {
                 host.countEvent(StoreCounter.OVERLOAD_REFUSALS);
             } else if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL) {
                 host.countEvent(StoreCounter.DISK_FULL_REFUSALS);
+            } else if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
+                isRedirected = true;
             }
             callback.accept(response);
         }
@@ -212,11 +215,13 @@ public final class AdmissionController {
     }
 
     private void startRequest(PendingRequest pending) {
-        delayLimit.recordService();
         workQueue.beginWork();
         try {
-            workQueue.consumeBudget(pending.sizeBytes);
             prefetches.runWhenLoaded(pending.request, pending.sizeBytes, pending);
+            if (!pending.callback.isRedirected) {
+                delayLimit.recordService();
+                workQueue.consumeBudget(pending.sizeBytes);
+            }
         } finally {
             workQueue.endWork();
         }

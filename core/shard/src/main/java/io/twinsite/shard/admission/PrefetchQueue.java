@@ -1,7 +1,5 @@
 package io.twinsite.shard.admission;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Request;
 import java.util.ArrayList;
@@ -9,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Holds the requests for a document while it loads from disk, so that the shard thread serves other keys meanwhile.
@@ -29,24 +29,29 @@ final class PrefetchQueue {
     private static final int MIN_LOAD_LIMIT = 16;
 
     /** A load reports its delay a whole queue late, so a step of 1 would overshoot the target twofold. */
-private static final double LIMIT_STEP_PER_LOAD = 0.5;
+    private static final double LIMIT_STEP_PER_LOAD = 0.5;
 
-private record WaitingRequest(Runnable action, int sizeBytes, long startNanos) {}
+    private record WaitingRequest(Runnable action, int sizeBytes, long startNanos) {}
 
     private final BiPredicate<Request, Runnable> prefetcher;
     private final Executor shardExecutor;
     private final Map<Key, List<WaitingRequest>> waitingByKey = new HashMap<>();
-    private final LongSupplier monotonicClock; private double loadLimit = MIN_LOAD_LIMIT; private int waitingCount;
+    private final LongSupplier monotonicClock;
+    private double loadLimit = MIN_LOAD_LIMIT;
+    private int waitingCount;
     private int waitingBytes;
 
     /** {@code prefetcher} behaves as {@link AdmissionController.Host#prefetchDocument}. */
-    PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor, LongSupplier monotonicClock) { this.monotonicClock = monotonicClock;
+    PrefetchQueue(BiPredicate<Request, Runnable> prefetcher, Executor shardExecutor, LongSupplier monotonicClock) {
+        this.monotonicClock = monotonicClock;
         this.prefetcher = prefetcher;
         this.shardExecutor = shardExecutor;
     }
 
-/** Returns whether only urgent requests may be added. */
-boolean isFull() { return waitingByKey.size() >= loadLimit || waitingCount >= MAX_WAITING_COUNT / 2; }
+    /** Returns whether only urgent requests may be added. */
+    boolean isFull() {
+        return waitingByKey.size() >= loadLimit || waitingCount >= MAX_WAITING_COUNT / 2;
+    }
 
     void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
         Key key = request.key();
@@ -55,7 +60,9 @@ boolean isFull() { return waitingByKey.size() >= loadLimit || waitingCount >= MA
             action.run();
         } else if (waitingByKey.containsKey(key)
                 || prefetcher.test(request, () -> shardExecutor.execute(() -> runWaitingRequests(key)))) {
-            waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new WaitingRequest(action, sizeBytes, monotonicClock.getAsLong()));
+            waitingByKey
+                    .computeIfAbsent(key, _ -> new ArrayList<>())
+                    .add(new WaitingRequest(action, sizeBytes, monotonicClock.getAsLong()));
             waitingBytes += sizeBytes;
             waitingCount++;
         } else {
@@ -66,7 +73,8 @@ boolean isFull() { return waitingByKey.size() >= loadLimit || waitingCount >= MA
     private void runWaitingRequests(Key key) {
         List<WaitingRequest> requests = waitingByKey.remove(key);
         if (requests != null) {
-            adjustLoadLimit(monotonicClock.getAsLong() - requests.getFirst().startNanos()); waitingCount -= requests.size();
+            adjustLoadLimit(monotonicClock.getAsLong() - requests.getFirst().startNanos());
+            waitingCount -= requests.size();
             for (WaitingRequest request : requests) {
                 waitingBytes -= request.sizeBytes();
                 request.action().run();
@@ -74,7 +82,7 @@ boolean isFull() { return waitingByKey.size() >= loadLimit || waitingCount >= MA
         }
     }
 
-private void adjustLoadLimit(long loadNanos) {
+    private void adjustLoadLimit(long loadNanos) {
         if (loadNanos > TARGET_LOAD_NANOS) {
             loadLimit = Math.max(MIN_LOAD_LIMIT, loadLimit - LIMIT_STEP_PER_LOAD);
         } else if (waitingByKey.size() >= loadLimit / 4) {

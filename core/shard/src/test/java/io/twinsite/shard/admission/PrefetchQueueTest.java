@@ -1,23 +1,24 @@
 package io.twinsite.shard.admission;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefetchQueueTest {
     private static final Key KEY = Key.of("pallet-7");
 
     private final List<Runnable> loadCallbacks = new ArrayList<>();
     private final List<Integer> executedRequests = new ArrayList<>();
-    private long nowNanos; private boolean isCold = true;
+    private long nowNanos;
+    private boolean isCold = true;
     private final PrefetchQueue queue =
             new PrefetchQueue((_, onLoaded) -> isCold && loadCallbacks.add(onLoaded), Runnable::run, () -> nowNanos);
 
@@ -56,7 +57,9 @@ class PrefetchQueueTest {
                 submitRequest(Key.of("key-" + turn + "-" + index), index);
             }
             if (turn > 10) {
-                assertThat(loadCallbacks.size() * turnMillis / loadsPerTurn).as("wait of a drain's load in ms").isBetween(turnMillis, 100);
+                assertThat(loadCallbacks.size() * turnMillis / loadsPerTurn)
+                        .as("wait of a drain's load in ms")
+                        .isBetween(turnMillis, 100);
             }
             nowNanos += TimeUnit.MILLISECONDS.toNanos(turnMillis);
             for (int count = 0; count < loadsPerTurn && !loadCallbacks.isEmpty(); count++) {
