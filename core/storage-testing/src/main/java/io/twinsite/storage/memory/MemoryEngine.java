@@ -5,6 +5,7 @@ import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.engine.KeyValueDocuments;
 import io.twinsite.storage.segment.SnapshotFiles;
@@ -29,7 +30,7 @@ public final class MemoryEngine implements StorageEngine {
     private MemoryEngine(EngineOptions options, MemoryKeyValueStore store) {
         this.options = options;
         this.store = store;
-        var snapshotFiles = new SnapshotFiles(new MemoryDisk(), EngineClock.SYSTEM, Runnable::run);
+        var snapshotFiles = new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             shards.add(new BufferedShard(
                     shardIndex, options, store, KeyValueDocuments::new, this::executeFlush, snapshotFiles));

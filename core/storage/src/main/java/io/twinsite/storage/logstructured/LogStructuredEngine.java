@@ -10,6 +10,7 @@ import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.index.PartitionIndex;
@@ -72,9 +73,9 @@ public final class LogStructuredEngine implements StorageEngine {
         try {
             store = addResource(environment.openStore());
             SegmentDisk disk = environment.openSegmentDisk();
-            snapshotFiles =
-                    new SnapshotFiles(disk, environment.getClock(), environment.createExecutor("engine-snapshot", 1));
-            segments = addResource(new SegmentTable(disk, environment.getClock(), clusterVersion));
+            var diskLimiter = new DiskLimiter(environment.getClock());
+            snapshotFiles = new SnapshotFiles(disk, diskLimiter, environment.createExecutor("engine-snapshot", 1));
+            segments = addResource(new SegmentTable(disk, diskLimiter, clusterVersion));
             garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();

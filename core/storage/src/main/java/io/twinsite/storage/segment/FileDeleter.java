@@ -1,16 +1,13 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskLimiter;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 
 /** Deletes files, optionally in steps, because discarding many blocks at once delays the write-ahead log. */
-record FileDeleter(SegmentDisk disk, EngineClock clock) {
+record FileDeleter(SegmentDisk disk, DiskLimiter limiter) {
     private static final int TRUNCATION_STEP_BYTES = 512 << 10;
-    private static final int PAUSE_PER_STEP_TIME = 4;
-    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
 
     /** Deletes the file {@code name}, if it exists. */
     void deleteFile(String name, boolean isPaced) {
@@ -29,9 +26,9 @@ record FileDeleter(SegmentDisk disk, EngineClock clock) {
     private void truncateInSteps(String name) throws IOException {
         try (var file = disk.openSegmentFile(name)) {
             for (long size = file.getSizeBytes() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
-                long startNanos = clock.getNanos();
+                long startNanos = limiter.getClock().getNanos();
                 file.truncateTo(size);
-                clock.pause(Math.min(MAX_PAUSE_NANOS, (clock.getNanos() - startNanos) * PAUSE_PER_STEP_TIME));
+                limiter.pauseAfterStep(startNanos);
             }
         }
     }

@@ -3,13 +3,12 @@ package io.twinsite.storage.segment;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.twinsite.storage.CorruptionException;
-import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.DiskLimiter;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -20,13 +19,11 @@ public final class Segment {
     // Syncing in steps keeps the disk's queue short for the write-ahead log's commits.
     private static final int URGENT_STEP_BYTES = 512 << 10;
     private static final int PACED_STEP_BYTES = 256 << 10;
-    private static final int PAUSE_PER_STEP_TIME = 8;
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final int id;
     private final String fileName;
     private final SegmentDisk disk;
-    private final EngineClock clock;
+    private final DiskLimiter limiter;
     private final boolean bindsRecords;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicInteger lastRecordOffset = new AtomicInteger();
@@ -39,12 +36,18 @@ public final class Segment {
     private volatile boolean isSealRequested;
     private int appendOffset;
 
-    Segment(int id, String fileName, SegmentDisk disk, EngineClock clock, MemorySegment buffer, boolean bindsRecords) {
+    Segment(
+            int id,
+            String fileName,
+            SegmentDisk disk,
+            DiskLimiter limiter,
+            MemorySegment buffer,
+            boolean bindsRecords) {
         this.bindsRecords = bindsRecords;
         this.id = id;
         this.fileName = fileName;
         this.disk = disk;
-        this.clock = clock;
+        this.limiter = limiter;
         this.data = buffer;
     }
 
@@ -142,7 +145,7 @@ public final class Segment {
     /** Makes the buffer durable up to {@code endOffset}, and waits for space. Leaves the disk mostly idle unless {@code isUrgent}. */
     public void writeThrough(int endOffset, BooleanSupplier isUrgent) {
         while (!tryWriteThrough(endOffset, isUrgent)) {
-            clock.pause(DiskFull.RETRY_INTERVAL_NANOS);
+            limiter.getClock().pause(DiskFull.RETRY_INTERVAL_NANOS);
         }
     }
 
@@ -156,7 +159,7 @@ public final class Segment {
             }
             while (fileBytes < endOffset) {
                 boolean isPaced = !isUrgent.getAsBoolean();
-                long startNanos = clock.getNanos();
+                long startNanos = limiter.getClock().getNanos();
                 long position = fileBytes;
                 long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, endOffset - position);
                 isSyncing = false;
@@ -165,7 +168,7 @@ public final class Segment {
                 file.syncData();
                 fileBytes = position + stepBytes;
                 if (isPaced && fileBytes < endOffset) {
-                    clock.pause(Math.min(MAX_PAUSE_NANOS, (clock.getNanos() - startNanos) * PAUSE_PER_STEP_TIME));
+                    limiter.pauseAfterStep(startNanos);
                 }
             }
         } catch (IOException exception) {
@@ -267,7 +270,7 @@ public final class Segment {
             MemorySegment.copy(MemorySegment.ofBuffer(scratch.flip()), 0, buffer, offset, length);
             betweenReads.run();
         }
-        return new Segment(id, fileName, disk, clock, buffer, bindsRecords);
+        return new Segment(id, fileName, disk, limiter, buffer, bindsRecords);
     }
 
     /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */

@@ -4,6 +4,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -30,7 +31,7 @@ public final class SegmentTable implements AutoCloseable {
             List.of("Input/output error", "Structure needs cleaning", "Bad message");
 
     private final SegmentDisk disk;
-    private final EngineClock clock;
+    private final DiskLimiter limiter;
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final SegmentIds ids = new SegmentIds();
@@ -43,15 +44,15 @@ public final class SegmentTable implements AutoCloseable {
     private final int[] recoveredIndexById = new int[Location.MAX_SEGMENT_COUNT];
 
     public SegmentTable(Path directory) {
-        this(new SegmentDirectory(directory), EngineClock.SYSTEM, ClusterVersion.createLatest());
+        this(new SegmentDirectory(directory), new DiskLimiter(EngineClock.SYSTEM), ClusterVersion.createLatest());
     }
 
     /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
-    public SegmentTable(SegmentDisk disk, EngineClock clock, ClusterVersion clusterVersion) {
+    public SegmentTable(SegmentDisk disk, DiskLimiter limiter, ClusterVersion clusterVersion) {
         this.clusterVersion = clusterVersion;
         this.disk = disk;
-        this.clock = clock;
-        this.fileDeleter = new FileDeleter(disk, clock);
+        this.limiter = limiter;
+        this.fileDeleter = new FileDeleter(disk, limiter);
         this.spareFiles = new SpareFiles(fileDeleter);
         try {
             for (String name : disk.listFiles()) {
@@ -69,7 +70,7 @@ public final class SegmentTable implements AutoCloseable {
     }
 
     public EngineClock getClock() {
-        return clock;
+        return limiter.getClock();
     }
 
     public Segment getSegment(long location) {
@@ -214,7 +215,7 @@ public final class SegmentTable implements AutoCloseable {
     }
 
     private Segment addSegment(int id, MemorySegment buffer, boolean bindsRecords) {
-        var segment = new Segment(id, getFileName(id), disk, clock, buffer, bindsRecords);
+        var segment = new Segment(id, getFileName(id), disk, limiter, buffer, bindsRecords);
         segmentsById.set(id, segment);
         segmentsByAge.add(segment);
         return segment;

@@ -1,10 +1,10 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.disk.Disk;
+import io.twinsite.storage.disk.DiskLimiter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,9 +54,9 @@ public final class SnapshotFiles {
     private @Nullable ByteBuffer readBuffer;
 
     /** Deletes the partial files on {@code disk}. {@code executor} must have one thread. */
-    public SnapshotFiles(SegmentDisk disk, EngineClock clock, Executor executor) {
+    public SnapshotFiles(SegmentDisk disk, DiskLimiter limiter, Executor executor) {
         this.disk = disk;
-        this.fileDeleter = new FileDeleter(disk, clock);
+        this.fileDeleter = new FileDeleter(disk, limiter);
         this.executor = executor;
         try {
             for (String name : disk.listFiles()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Key;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
@@ -29,7 +30,7 @@ class BufferedShardTest implements DocumentBackend {
             new MemoryKeyValueStore(),
             this,
             _ -> {},
-            new SnapshotFiles(new MemoryDisk(), EngineClock.SYSTEM, Runnable::run));
+            new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run));
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {

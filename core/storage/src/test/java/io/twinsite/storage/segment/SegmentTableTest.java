@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.EngineClock;
+import io.twinsite.storage.disk.DiskLimiter;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -81,7 +82,7 @@ class SegmentTableTest {
         writeSealedSegment("before the restart");
         closeTable();
         var version = new ClusterVersion(ClusterVersion.V1);
-        segments = new SegmentTable(new SegmentDirectory(directory), EngineClock.SYSTEM, version);
+        segments = new SegmentTable(new SegmentDirectory(directory), new DiskLimiter(EngineClock.SYSTEM), version);
         writeSealedSegment("before the upgrade");
         version.activateVersion(ClusterVersion.V2);
         segments.listSegments().forEach(segment -> segments.retireSegment(segment, RETIRED_NANOS));
