@@ -70,6 +70,22 @@ public record DeploymentDirectory(Path root) {
         ConfigFiles.write(getClusterFile(), clusterFile);
     }
 
+    /** Changes a password in every credentials file and in the cluster file. */
+    public void changePassword(String username, String password) {
+        Credentials credentials = Credentials.read(getCredentialsFile()).withPassword(username, password);
+        var admin = credentials.getUser(Role.ADMIN);
+        var cluster = ClusterFile.read(getClusterFile());
+        ConfigFiles.write(getCredentialsFile(), credentials);
+        for (NodeEntry node : cluster.getNodes()) {
+            ConfigFiles.write(getNodeDirectory(node.name()).resolve(CREDENTIALS_FILE), credentials);
+        }
+        // Reading made the authority's path absolute, and the file must stay relocatable.
+        Path caFile = cluster.caFile() == null ? null : CA_FILE;
+        ConfigFiles.write(
+                getClusterFile(),
+                new ClusterFile(admin.username(), admin.password(), cluster.bucket(), caFile, cluster.sites()));
+    }
+
     private ClusterIdentity loadIdentity(Inventory inventory) {
         if (Files.exists(root.resolve(IDENTITY_FILE))) {
             return ConfigFiles.read(root.resolve(IDENTITY_FILE), ClusterIdentity.class);

@@ -10,7 +10,9 @@ import com.sun.net.httpserver.HttpServer;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.ConfigFiles;
+import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.Credentials.User;
+import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.Problem;
@@ -28,13 +30,14 @@ final class LinkControlServer {
 
     private LinkControlServer() {}
 
-    static void start(Address address, User admin, LinkEmulator emulator) throws IOException {
+    static void start(Address address, Path credentialsFile, LinkEmulator emulator) throws IOException {
         var server = HttpServer.create(address.toSocketAddress(), 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext(PATH, exchange -> handleRequest(exchange, emulator))
                 .setAuthenticator(new BasicAuthenticator("twinsite-link") {
                     @Override
                     public boolean checkCredentials(String username, String password) {
+                        User admin = Credentials.read(credentialsFile).getUser(Role.ADMIN);
                         return username.equals(admin.username())
                                 && MessageDigest.isEqual(
                                         password.getBytes(UTF_8),

@@ -1,8 +1,6 @@
 package io.twinsite.tools.link;
 
 import io.twinsite.protocol.config.ConfigFiles;
-import io.twinsite.protocol.config.Credentials;
-import io.twinsite.protocol.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
@@ -14,10 +12,9 @@ public final class LinkEmulatorMain {
     public static void main(String[] arguments) {
         try {
             var config = ConfigFiles.read(Path.of(arguments[0]), LinkConfig.class);
-            var admin = Credentials.read(config.credentialsFile()).getUser(Role.ADMIN);
             var emulator = new LinkEmulator(config.conditions());
             config.routes().forEach(emulator::bindRoute);
-            LinkControlServer.start(config.controlAddress(), admin, emulator);
+            LinkControlServer.start(config.controlAddress(), config.credentialsFile(), emulator);
         } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(LinkEmulatorMain.class).error("cannot start the link emulator", e);
             System.exit(1);

@@ -9,6 +9,7 @@ import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.distribution.sdk.Examples;
+import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.tools.local.LocalCluster;
 import io.twinsite.tools.local.ManagedProcess;
 import io.twinsite.tools.local.TemporaryCluster;
@@ -34,6 +35,7 @@ class LifecycleIT {
         assertThat(runTwinsite("up", directoryOption).assertExitCode(1).stderr())
                 .contains("directory is in use");
         assertSecretsAbsentFromProcesses();
+        changePassword();
 
         runTwinsite("down", directoryOption).assertSuccess();
         assertThat(cluster.listRunningProcessNames()).isEmpty();
@@ -86,6 +88,22 @@ class LifecycleIT {
         var node = createCommand("bash", "-ec", exportLine + "node --input-type=module --eval \"$0\"", script);
         runCommand(node.directory(Examples.installNodeSdk().toFile())).assertSuccess();
         assertThat(readExampleDocument()).isEqualTo("{\"dock\":3}");
+    }
+
+    private void changePassword() throws IOException {
+        ClusterFile oldCluster = cluster.getClusterFile();
+        Path input = Files.writeString(cluster.getDirectory().resolve("password.txt"), "new-password\r\n");
+
+        runTwinsite("password", "change", "--user=nobody", directoryOption).assertExitCode(2);
+        runCommand(Commands.createTwinsiteCommand("password", "change", "--stdin", directoryOption)
+                        .redirectInput(input.toFile()))
+                .assertSuccess();
+
+        assertThat(cluster.getClusterFile().password()).isEqualTo("new-password");
+        PasswordAssertions.assertPasswordReplaced(oldCluster, cluster.getClusterFile());
+        assertThat(cluster.getLink().getConditions())
+                .isEqualTo(cluster.getSettings().link());
+        assertSecretsAbsentFromProcesses();
     }
 
     private String readExampleDocument() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.tools.local.PortRange;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -58,6 +59,17 @@ class ReleaseIT {
         assertThat(runRelease("document", "get", "pallet-7", "--site=west")).isEqualTo("dock=1");
         assertThat(runRelease("--version")).isEqualTo("twinsite " + VERSION + "\n");
         runCommand(createReleaseCommand("node", "kill", "east-1")).assertExitCode(1);
+
+        Path clusterFile = directory.resolve("deployment/cluster.json");
+        ClusterFile oldCluster = ClusterFile.read(clusterFile);
+        String oldText = Files.readString(clusterFile);
+        runRelease("password", "change");
+
+        Conditions.waitUntilAsserted(
+                () -> PasswordAssertions.assertPasswordReplaced(oldCluster, ClusterFile.read(clusterFile)));
+        assertThat(clusterFile)
+                .hasContent(oldText.replace(
+                        oldCluster.password(), runRelease("password").strip()));
         assertThat(nodes)
                 .allSatisfy(node ->
                         assertThat(node.info().arguments().orElseThrow()).contains("-XX:AOTCache=" + aotCache));

@@ -57,6 +57,20 @@ public record Credentials(List<User> users, String peerSecret) {
         return HexFormat.of().formatHex(bytes);
     }
 
+    public Credentials withPassword(String username, String password) {
+        List<String> usernames = users.stream().map(User::username).toList();
+        if (!usernames.contains(username)) {
+            throw new IllegalArgumentException(
+                    "no such user: username=%s, usernames=%s".formatted(username, usernames));
+        }
+        return new Credentials(
+                users.stream()
+                        .map(user ->
+                                user.username().equals(username) ? new User(username, password, user.role()) : user)
+                        .toList(),
+                peerSecret);
+    }
+
     /** Returns the first user that has {@code role}. */
     public User getUser(Role role) {
         return users.stream()

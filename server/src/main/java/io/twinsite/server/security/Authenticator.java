@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks users' passwords. Thread-safe.
  *
- * <p>An unknown username takes the same steps as a wrong password. The constructor derives all keys, so that a check
+ * <p>An unknown username takes the same steps as a wrong password. All keys are derived in advance, so that a check
  * costs microseconds and may run on an event loop.
  */
 public final class Authenticator {
@@ -27,15 +28,28 @@ public final class Authenticator {
 
     private final byte[] saltSecret = generateSecret();
     private final byte[] digestSecret = generateSecret();
-    private final Map<String, Account> accountsByUsername = new HashMap<>();
     private final Account unknownAccount;
+    private volatile Map<String, Account> accountsByUsername = Map.of();
+    private List<Credentials.User> users = List.of();
 
     public Authenticator(Credentials credentials) {
-        for (Credentials.User user : credentials.users()) {
-            var principal = new Principal(user.username(), user.role());
-            accountsByUsername.put(user.username(), createAccount(principal, user.username(), user.password()));
-        }
         unknownAccount = createAccount(null, "", Credentials.generateSecret());
+        replaceUsers(credentials.users());
+    }
+
+    /** Applies {@code newUsers} to later checks, and returns whether they differ from the current ones. */
+    synchronized boolean replaceUsers(List<Credentials.User> newUsers) {
+        if (newUsers.equals(users)) {
+            return false;
+        }
+        var accounts = new HashMap<String, Account>();
+        for (Credentials.User user : newUsers) {
+            var principal = new Principal(user.username(), user.role());
+            accounts.put(user.username(), createAccount(principal, user.username(), user.password()));
+        }
+        users = newUsers;
+        accountsByUsername = accounts;
+        return true;
     }
 
     public Optional<Principal> authenticatePassword(String username, String password) {
