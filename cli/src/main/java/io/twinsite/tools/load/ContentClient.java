@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.channel.EventLoopGroup;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.protocol.kv.PathSpec;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
@@ -21,18 +23,26 @@ import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.kv.KvRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Writes to one site: through the KV port, or through HTTP if the write has attributes. Thread-safe. */
+/** Writes to one site: through the KV port, or through HTTP if no single KV command can express the write. Thread-safe. */
 public final class ContentClient implements AutoCloseable {
     /** Exceeds the longest time that a write is deferred by a lock. */
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_HTTP_REQUEST_COUNT = 128;
+    private static final Pattern PLAIN_ATTRIBUTE_NAME = Pattern.compile("[\\w-]+");
+
+    /** The document flags with which a {@code mutateIn} requires an absent document. */
+    private static final byte[] INSERT_EXTRAS = {0x02};
 
     private final EventLoopGroup eventLoops = KvClient.createEventLoops(1);
     private final ExecutorService httpExecutor = Executors.newFixedThreadPool(
@@ -46,8 +56,11 @@ public final class ContentClient implements AutoCloseable {
     }
 
     public CompletableFuture<WriteOutcome> sendWrite(ContentWrite write) {
-        return write.content().userAttributes().equals(Attributes.EMPTY)
-                ? kvClient.submitRequest(toKvRequest(write), WRITE_TIMEOUT).thenApply(ContentClient::toOutcome)
+        KvRequest request = write.content().userAttributes().equals(Attributes.EMPTY)
+                ? toKvRequest(write)
+                : toInsertWithAttributes(write);
+        return request != null
+                ? kvClient.submitRequest(request, WRITE_TIMEOUT).thenApply(ContentClient::toOutcome)
                 : CompletableFuture.supplyAsync(() -> sendHttpRequest(toHttpRequest(write)), httpExecutor);
     }
 
@@ -74,6 +87,24 @@ public final class ContentClient implements AutoCloseable {
                 write.expectedCas(),
                 extras,
                 write.content().body());
+    }
+
+    /** Returns null unless a {@code mutateIn} is equivalent: it can neither set flags nor remove unknown attributes. */
+    private static @Nullable KvRequest toInsertWithAttributes(ContentWrite write) {
+        Content content = write.content();
+        Map<String, String> attributes = content.userAttributes().toMap();
+        if (write.mode() != ContentWrite.Mode.INSERT
+                || content.flags() != Content.JSON_FLAGS
+                || attributes.size() >= PathSpec.MAX_SPEC_COUNT
+                || !attributes.keySet().stream().allMatch(PLAIN_ATTRIBUTE_NAME.asMatchPredicate())) {
+            return null;
+        }
+        var specs = new ArrayList<PathSpec>();
+        attributes.forEach((name, json) ->
+                specs.add(new PathSpec(PathSpec.UPSERT, PathSpec.FLAG_ATTRIBUTE, name, json.getBytes(UTF_8))));
+        specs.add(new PathSpec(PathSpec.SET_BODY, 0, "", content.body()));
+        return new KvRequest(
+                KvOpcode.MUTATE_IN, write.key(), 0, INSERT_EXTRAS, PathSpec.encodeSpecs(KvOpcode.MUTATE_IN, specs));
     }
 
     private static WriteOutcome toOutcome(KvFrame response) {

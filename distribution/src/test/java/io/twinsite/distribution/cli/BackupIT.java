@@ -168,7 +168,10 @@ class BackupIT {
         putAttribute(BINARY_KEY, "%60a.b%60", " [\n1]");
         IntStream.rangeClosed(0, PathSpec.MAX_SPEC_COUNT)
                 .forEach(index -> putAttribute(BINARY_KEY, "name" + index, "null"));
-        return List.copyOf(bodies.keySet());
+        Key jsonKey = Key.of("json");
+        CLUSTER.getClient("east").fetchBytes(ApiRequest.put(getPath(jsonKey)).setJsonBody(Map.of("dock", 1)));
+        putAttribute(jsonKey, "route", " [\n1.10]");
+        return Stream.concat(bodies.keySet().stream(), Stream.of(jsonKey)).toList();
     }
 
     private static void putAttribute(Key key, String encodedName, String json) {

@@ -16,10 +16,12 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator sees and does when every copy of a document at a site is damaged. */
 class LostDocumentIT {
@@ -31,8 +33,14 @@ class LostDocumentIT {
     private static final List<String> ALL_NODES = List.of("east-1", "east-2", "east-3", "west-1", "west-2", "west-3");
 
     @Test
-    void namesLostKeysUntilTheyAreRepairedReplacedOrAccepted() {
-        List<String> keys = List.of("repaired", "replaced", "accepted");
+    void namesLostKeysUntilTheyAreRepairedReplacedOrAccepted(@TempDir Path backupDirectory) {
+        List<String> keys = List.of("repaired", "replaced", "accepted", "restored");
+        String backups = backupDirectory.toString();
+        CLUSTER.putDocument("east", "restored", "saved");
+        CLUSTER.getClient("east")
+                .fetchBytes(
+                        ApiRequest.put(ApiPaths.ATTRIBUTE, "restored", "dock").setBody("1"));
+        CLUSTER.runTwinsite("backup", "create", backups).assertSuccess();
         keys.forEach(key -> CLUSTER.putDocument("east", key, getBody(key)));
         CLUSTER.putDocument("west", DAMAGED_KEY, "{}");
         CLUSTER.assertSitesIdentical();
@@ -50,7 +58,7 @@ class LostDocumentIT {
         Stream.concat(keys.stream(), Stream.of(DAMAGED_KEY))
                 .forEach(key -> waitUntilAsserted(
                         () -> assertProblem(east, ApiRequest.get(ApiPaths.DOCUMENT, key), ProblemCode.DATA_LOST)));
-        waitForAlert(CLUSTER, Alert.Cause.DATA_LOST, "document_count=4");
+        waitForAlert(CLUSTER, Alert.Cause.DATA_LOST, "document_count=5");
         assertThat(CLUSTER.runTwinsite("status").stdout()).containsPattern("(?m)^repaired +east/\\d+ +west-");
         assertThat(CLUSTER.runTwinsite("document", "accept-loss", "repaired")
                         .assertExitCode(1)
@@ -69,6 +77,16 @@ class LostDocumentIT {
                 .filteredOn(change -> change.kind() == ChangeJson.Kind.LOST)
                 .extracting(ChangeJson::key)
                 .containsExactly(DAMAGED_KEY));
+        assertThat(CLUSTER.runTwinsite("backup", "create", backups)
+                        .assertExitCode(1)
+                        .stdout())
+                .contains("incomplete", "document_count=4", "restored", DAMAGED_KEY);
+        assertThat(CLUSTER.runTwinsite("backup", "restore", backups, "--yes")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("--allow-incomplete");
+        CLUSTER.runTwinsite("backup", "restore", backups, "--backup=1", "--yes").assertSuccess();
+        CLUSTER.waitForDocument("west", "restored", "saved");
         CLUSTER.putDocument("east", DAMAGED_KEY, "{}");
         CLUSTER.putDocument("east", "replaced", "{}");
         waitUntilAsserted(() -> CLUSTER.runTwinsite("document", "accept-loss", "accepted", "--yes")
