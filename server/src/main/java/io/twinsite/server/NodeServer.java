@@ -21,6 +21,7 @@ import io.twinsite.server.peer.PeerIdentity;
 import io.twinsite.server.peer.Sockets;
 import io.twinsite.server.scheduling.SchedulingPolicy;
 import io.twinsite.server.security.Authenticator;
+import io.twinsite.server.security.CredentialsWatcher;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.server.shard.ShardRunner;
 import io.twinsite.server.upgrade.VersionNegotiator;
@@ -117,6 +118,7 @@ final class NodeServer {
         httpPort.acceptConnections(List.of(Sockets.createEventLoop("http")), httpInitializer);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> stopNode(membership, httpInitializer.getOpenRequests()), "shutdown"));
+        new CredentialsWatcher(config.credentialsFile(), services.authenticator()).startPolling();
         new VersionNegotiator(services).startNegotiation();
         var lanes = new ArrayList<PeerChannel>();
         lanes.add(services.rpc().getPeerChannel());
