@@ -25,6 +25,28 @@ version) without values. Verdict and key queries take one look-up or one range s
 A sequence number per partition would have made the index smaller, but a site-wide cursor would then hold 1,024 positions.
 The table keys compare across partitions and sites, so one of them is the whole cursor.
 
+## The winner's content
+
+A loser of 10 bytes can lose to a winner of 20 MiB, and 100,000 queued writes to one lock holder. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| In each record | Up to 2 TB for one lock's queue |
+| One row per (key, winner version) | A purge must find the other records that use it: a random read per record |
+| One row under the first loser's sequence, with a reference count once it is shared | Chosen. The leader caches ID and count, so a loss reads no table, and a purge reads one batch of counts |
+
+A failover, a cache eviction or a purge of the key costs one more copy. A stream's loser whose winner is not in memory or is
+damaged joins the document's queue, whose drain already waits for loads and repairs. So does one that arrives while the
+shard has 8 MiB of uncommitted copies; otherwise one frame of small losers could make an entry of gigabytes.
+
+A queued mutation can replace the holder's write before the writes behind it lose. Copying at the holder's write would
+charge holders that beat nothing, so the drain keeps the content only when it replaces it.
+
+## The feed
+
+Detection times repeat and go back, so the feed has a third index, by the count of records ever added. The numbers are
+consecutive, which makes every purged record an exact gap without more state.
+
 ## Purges
 
 A verdict is "applied" when the write was resolved and has no record. A purge would therefore turn "lost" into "applied".

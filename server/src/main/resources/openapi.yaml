@@ -268,6 +268,23 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/PurgeResult" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/conflicts/feed:
+    get:
+      operationId: streamConflicts
+      summary: Stream this site's conflict records, in commit order within each partition
+      description: The parameters are those of /v1/changes.
+      x-permission: read
+      parameters:
+        - { name: partitions, in: query, schema: { type: string } }
+        - { name: cursor, in: query, schema: { type: string } }
+        - { name: follow, in: query, schema: { type: boolean, default: false } }
+        - { name: heartbeat, in: query, schema: { $ref: "#/components/schemas/Duration" } }
+      responses:
+        "200":
+          description: JSON Lines.
+          content: { application/jsonl: { schema: { $ref: "#/components/schemas/ConflictFeedLine" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/conflicts/{id}/restore:
     post:
       operationId: restoreConflict
@@ -276,9 +293,12 @@ paths:
       x-permission: administer
       parameters:
         - { name: id, in: path, required: true, schema: { type: string } }
+        - { name: dry_run, in: query, schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/IfMatch"
       responses:
-        "200": { $ref: "#/components/responses/Written" }
+        "200":
+          description: The new version and CAS, or the current ones for a dry run, and the replaced document.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ConflictRestoreResult" } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/changes:
@@ -803,6 +823,32 @@ components:
       properties:
         version: { $ref: "#/components/schemas/Version" }
         vector: { $ref: "#/components/schemas/Vector" }
+        body_state:
+          type: string
+          enum: [present, not_recorded, unavailable]
+          description: >-
+            `not_recorded` precedes cluster version 2, and `unavailable` was damaged. Both make the next four
+            properties null.
+        deleted: { type: [boolean, "null"] }
+        body_base64: { type: [string, "null"] }
+        flags: { type: [integer, "null"], format: int64 }
+        attributes: { type: [object, "null"] }
+    ConflictFeedLine:
+      type: object
+      description: A record, a gap, or only the cursor of a partition that starts at its end.
+      properties:
+        site: { type: string }
+        partition: { type: integer }
+        cursor: { type: string }
+        conflict: { $ref: "#/components/schemas/Conflict" }
+        gap: { type: string, enum: [purge, recovery, upgrade] }
+    ConflictRestoreResult:
+      type: object
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+        cas: { $ref: "#/components/schemas/Decimal" }
+        replaced: { oneOf: [{ $ref: "#/components/schemas/Winner" }, { type: "null" }] }
+        replaced_in_log: { type: boolean, description: Whether the conflict record keeps the replaced content. }
     ConflictPage:
       type: object
       properties:

@@ -7,6 +7,7 @@ import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.MetadataJson;
 import io.twinsite.protocol.http.SiteStatus;
@@ -64,6 +65,8 @@ abstract class DataCompatibilityIT {
                 .extracting(conflict ->
                         new String(Base64.getDecoder().decode(conflict.loser().bodyBase64()), UTF_8))
                 .containsExactly("loser");
+        assertThat(explanation.conflicts().getFirst().winner().bodyState())
+                .isEqualTo(ConflictJson.BodyState.NOT_RECORDED);
     }
 
     @Test

@@ -104,6 +104,11 @@ public final class ApiClient implements AutoCloseable {
 
     /** Like {@link #streamJsonLines}, without decoding the lines. */
     public Optional<String> streamLines(ApiRequest request, Consumer<String> consumer) {
+        return streamLines(request, consumer, () -> {});
+    }
+
+    /** Also runs {@code onLine} for each line, including the empty ones that are heartbeats. */
+    Optional<String> streamLines(ApiRequest request, Consumer<String> consumer, Runnable onLine) {
         HttpResponse<InputStream> response = sendWithFailover(request, BodyHandlers.ofInputStream());
         try (var reader = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
             if (response.statusCode() >= HTTP_MULT_CHOICE) {
@@ -111,6 +116,7 @@ public final class ApiClient implements AutoCloseable {
             }
             String lastLine = null;
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                onLine.run();
                 if (!line.isBlank()) {
                     lastLine = line;
                     consumer.accept(line);

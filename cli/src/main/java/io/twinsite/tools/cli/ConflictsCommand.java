@@ -2,14 +2,18 @@ package io.twinsite.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.config.Validation;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine.Summary;
 import io.twinsite.protocol.http.ConflictPage;
+import io.twinsite.protocol.http.ConflictRestoreResult;
 import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.api.ConflictCursors;
+import io.twinsite.tools.api.ConflictFollower;
 import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.report.ConflictPrinter;
 import io.twinsite.tools.report.DocumentPrinter;
@@ -24,13 +28,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "conflicts", description = "List, export, restore or purge the writes that lost a conflict.")
+@Command(name = "conflicts", description = "List, follow, export, restore or purge the writes that lost a conflict.")
 final class ConflictsCommand {
     private static final Duration PURGE_TIMEOUT = Duration.ofHours(1);
 
@@ -54,6 +59,37 @@ final class ConflictsCommand {
             ConflictPage page = new ConflictQueries(client, filter.toFilter()).fetchPage(limit, cursor);
             output.printResult(page, ConflictPrinter::printPage);
         }
+    }
+
+    @Command(name = "follow", description = "Print losing writes as both sites record them, until interrupted.")
+    void followConflicts(
+            @Option(
+                            names = "--site",
+                            paramLabel = "SITE",
+                            converter = SiteConverter.class,
+                            description = "Only this site's log (default: both).")
+                    @Nullable
+                    String site,
+            @Option(names = "--from-start", description = "Start at the oldest record instead of now.")
+                    boolean fromStart,
+            @Option(
+                            names = "--cursor-file",
+                            paramLabel = "FILE",
+                            description = "Keep the position in this file, and resume from it if it exists.")
+                    @Nullable
+                    Path cursorFile,
+            @Mixin OutputOptions output)
+            throws IOException, InterruptedException {
+        var follower = new ConflictFollower(
+                clusterOptions.readClusterFile(), new ConflictCursors(cursorFile, !fromStart), line -> {
+                    if (line.conflict() != null || line.gap() != null) {
+                        output.printResult(line, ConflictPrinter::printFeedLine);
+                    }
+                    if (System.out.checkError()) {
+                        throw new IllegalStateException("cannot write to standard output");
+                    }
+                });
+        follower.followSites(site == null ? Sites.NAMES : List.of(site));
     }
 
     @Command(
@@ -85,16 +121,32 @@ final class ConflictsCommand {
             description = "Write a losing write back as a new conditional write. The record stays in the log.")
     void restoreConflict(
             @Parameters(paramLabel = "ID", description = "The record's ID, from `conflicts list`.") String id,
+            @Option(
+                            names = "--save-replaced",
+                            paramLabel = "FILE",
+                            description =
+                                    "New file for the replaced document (default: replaced-CAS.json, unless the record keeps it).")
+                    @Nullable
+                    Path file,
             @Mixin CasOptions cas,
             @Mixin SiteOptions site,
             @Mixin ConfirmationOptions confirmation,
-            @Mixin OutputOptions output) {
+            @Mixin OutputOptions output)
+            throws IOException {
         try (var client = site.connectToSite(clusterOptions)) {
-            confirmation.confirmAction(
-                    "This replaces the current document at both sites with the losing write. The current body is not kept.");
+            var preview = client.fetchJson(
+                    cas.addCondition(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id))
+                            .setParameter("dry_run", true),
+                    ConflictRestoreResult.class);
+            var replaced = ReplacedDocument.fromPreview(preview, file);
+            confirmation.confirmAction("This replaces the current document at both sites with the losing write. "
+                    + replaced.describeRetention());
+            replaced.saveDocument();
             var result = client.fetchJson(
-                    cas.addCondition(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id)), WriteResult.class);
-            output.printResult(result, DocumentPrinter.formatWrite("Restored the write", result));
+                    replaced.addCondition(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id)), ConflictRestoreResult.class);
+            output.printResult(
+                    result,
+                    DocumentPrinter.formatWrite("Restored the write", new WriteResult(result.version(), result.cas())));
         }
     }
 

@@ -6,6 +6,7 @@ import static io.twinsite.tools.terminal.Terminal.printLine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinsite.protocol.http.ConflictExportLine.Summary;
+import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.tools.terminal.Quantities;
@@ -34,10 +35,20 @@ public final class ConflictPrinter {
 
         printLine("%s  lost at %s, detected %s".formatted(conflict.key(), conflict.lostAt(), conflict.detectedAt()));
         printLine("  loser   " + Versions.formatVersion(conflict.loser().version()));
+        printLine("    body  " + describeBody(conflict.loser()));
         printLine("  winner  " + describeWinner(conflict));
+        printLine("    body  " + describeBody(conflict.winner()));
         printLine("  reason  " + conflict.reason());
-        printLine("  body    " + describeBody(conflict.loser()));
         printLine("  id      " + conflict.id());
+    }
+
+    public static void printFeedLine(ConflictFeedLine line) {
+        if (line.conflict() != null) {
+            printConflict(line.conflict());
+        } else if (line.gap() != null) {
+            printLine(
+                    "Gap in partition %d at %s: %s".formatted(line.partition(), line.site(), describeGap(line.gap())));
+        }
     }
 
     public static void printExportSummary(Summary summary) {
@@ -50,6 +61,15 @@ public final class ConflictPrinter {
                 .forEach(range -> printDiagnostic(
                         "Records that %s detected before %s were purged.".formatted(range.site(), range.until())));
         summary.notes().forEach(note -> printDiagnostic("Note: " + note));
+    }
+
+    private static String describeGap(String gap) {
+        return switch (gap) {
+            case "purge" -> "records were purged before they were read";
+            case "recovery" -> "a recovery may have lost records; those that remain follow from the start";
+            case "upgrade" -> "records from before the upgrade are only in `conflicts list`";
+            default -> gap;
+        };
     }
 
     private static String describeWinner(ConflictJson conflict) {
@@ -69,7 +89,22 @@ public final class ConflictPrinter {
         if (loser.bodyBase64() == null) {
             return loser.bodyPending() ? "(still in transit)" : "(discarded to stay within the backlog's disk budget)";
         }
-        byte[] body = Base64.getDecoder().decode(loser.bodyBase64());
+        return formatPreview(loser.bodyBase64());
+    }
+
+    private static String describeBody(ConflictJson.Winner winner) {
+        if (winner.bodyBase64() == null) {
+            return winner.bodyState() == ConflictJson.BodyState.UNAVAILABLE
+                    ? "(unavailable: it was damaged)"
+                    : "(not recorded: the conflict predates the upgrade)";
+        }
+        return Boolean.TRUE.equals(winner.deleted())
+                ? "(the winning write was a delete)"
+                : formatPreview(winner.bodyBase64());
+    }
+
+    private static String formatPreview(String bodyBase64) {
+        byte[] body = Base64.getDecoder().decode(bodyBase64);
         String text = new String(body, UTF_8);
         return text.length() <= MAX_PREVIEW_LENGTH
                 ? text

@@ -20,9 +20,13 @@ public record ConflictRecord(
         Content loserContent,
         Reason reason,
         Version winnerVersion,
-        VersionVector winnerVector) {
+        VersionVector winnerVector,
+        WinnerContent winnerContent) {
     /** Marks {@link Reason#RECOVERY} in the encoded body state, from {@link ClusterVersion#V2}. */
     private static final int RECOVERY_FLAG = 0x80;
+
+    /** Marks in the encoded body state that a {@link WinnerContent} ends the record, from {@link ClusterVersion#V2}. */
+    private static final int WINNER_CONTENT_FLAG = 0x40;
 
     /** Why a write lost. */
     public enum Reason {
@@ -72,27 +76,49 @@ public record ConflictRecord(
                 loserVersion,
                 loserVector,
                 loserDeleted,
-                BodyState.fromCode(stateCode & ~RECOVERY_FLAG),
+                BodyState.fromCode(stateCode & ~(RECOVERY_FLAG | WINNER_CONTENT_FLAG)),
                 Content.readFrom(reader),
                 (stateCode & RECOVERY_FLAG) == 0 ? ordinaryReason : Reason.RECOVERY,
                 Version.readFrom(reader),
-                VersionVector.readFrom(reader));
+                VersionVector.readFrom(reader),
+                (stateCode & WINNER_CONTENT_FLAG) == 0 ? WinnerContent.NOT_RECORDED : WinnerContent.readFrom(reader));
     }
 
     public void writeTo(ByteWriter writer) {
+        boolean hasWinnerContent = winnerContent.state() != WinnerContent.State.NOT_RECORDED;
         key.writeTo(writer);
         writer.writeByte(lostAt.getId());
         writer.writeVarLong(detectedMillis);
         loserVersion.writeTo(writer);
         loserVector.writeTo(writer);
         writer.writeBoolean(loserDeleted);
-        writer.writeByte(bodyState.code | (reason == Reason.RECOVERY ? RECOVERY_FLAG : 0));
+        writer.writeByte(bodyState.code
+                | (reason == Reason.RECOVERY ? RECOVERY_FLAG : 0)
+                | (hasWinnerContent ? WINNER_CONTENT_FLAG : 0));
         loserContent.writeTo(writer);
         winnerVersion.writeTo(writer);
         winnerVector.writeTo(writer);
+        if (hasWinnerContent) {
+            winnerContent.writeTo(writer);
+        }
+    }
+
+    /** Returns the size of the loser's and the winner's content. */
+    public int getContentBytes() {
+        return loserContent.getSizeBytes() + winnerContent.content().getSizeBytes();
     }
 
     public ConflictRecord withLoserContent(BodyState newBodyState, Content newContent) {
+        return withContents(newBodyState, newContent, winnerContent);
+    }
+
+    /** Returns a copy with the same states, whose two contents are empty. */
+    public ConflictRecord omitContents() {
+        return withContents(bodyState, Content.EMPTY, new WinnerContent(winnerContent.state(), Content.EMPTY));
+    }
+
+    public ConflictRecord withContents(
+            BodyState newBodyState, Content newLoserContent, WinnerContent newWinnerContent) {
         return new ConflictRecord(
                 key,
                 lostAt,
@@ -101,9 +127,10 @@ public record ConflictRecord(
                 loserVector,
                 loserDeleted,
                 newBodyState,
-                newContent,
+                newLoserContent,
                 reason,
                 winnerVersion,
-                winnerVector);
+                winnerVector,
+                newWinnerContent);
     }
 }

@@ -3,6 +3,7 @@ package io.twinsite.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -46,9 +47,16 @@ class EncodingTest {
                 CONTENT,
                 ConflictRecord.Reason.RECOVERY,
                 VERSION,
-                VECTOR);
+                VECTOR,
+                WinnerContent.NOT_RECORDED);
 
         assertCodec(conflict, ConflictRecord::writeTo, ConflictRecord::readFrom);
+        for (var winner : List.of(WinnerContent.of(CONTENT), WinnerContent.DELETED, WinnerContent.UNAVAILABLE)) {
+            assertCodec(
+                    conflict.withContents(bodyState, CONTENT, winner),
+                    ConflictRecord::writeTo,
+                    ConflictRecord::readFrom);
+        }
     }
 
     @ParameterizedTest

@@ -88,9 +88,16 @@ final class PartitionLeader {
                 state, documents, clock, conflicts, new BodyEncoder(context, dictionaries), damageGuard::isLost);
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(new LockServices(
-                state, replies, clock, documents, localWriter, damageGuard, resolver::resolveMutation));
+                state,
+                replies,
+                clock,
+                documents,
+                localWriter,
+                damageGuard,
+                conflicts.getWinners(),
+                resolver::resolveMutation));
 
-        conflictPurger = new ConflictPurger(state, replies);
+        conflictPurger = new ConflictPurger(state, replies, conflicts.getWinners());
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
         var firstHandshake = new FirstHandshake(state);

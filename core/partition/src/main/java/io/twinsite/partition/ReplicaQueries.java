@@ -7,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
 import io.twinsite.partition.api.LockStatus;
@@ -16,6 +17,7 @@ import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.conflict.ConflictFeedReader;
 import io.twinsite.partition.conflict.ConflictReader;
 import io.twinsite.partition.lock.LockRecord;
 import io.twinsite.partition.state.AppliedState;
@@ -26,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries from one replica's committed state. */
@@ -51,19 +52,17 @@ final class ReplicaQueries implements PartitionQueries {
 
     @Override
     public ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit) {
-        return readConflictPage(filter, cursor, limit, this::decodeConflict);
+        return conflicts.listConflicts(filter, cursor, clampLimit(limit));
     }
 
     @Override
-    public ConflictPage listConflictsWithoutBodies(ConflictFilter filter, byte @Nullable [] cursor, int limit) {
-        return readConflictPage(
-                filter, cursor, limit, conflict -> conflict.withLoserContent(conflict.bodyState(), Content.EMPTY));
+    public ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit) {
+        return new ConflictFeedReader(state).readPage(cursor, clampLimit(limit));
     }
 
     @Override
     public @Nullable ConflictRecord findConflict(Key key, Version loserVersion) {
-        var conflict = conflicts.findConflict(key, loserVersion);
-        return conflict == null ? null : decodeConflict(conflict);
+        return conflicts.findConflict(key, loserVersion);
     }
 
     @Override
@@ -159,28 +158,6 @@ final class ReplicaQueries implements PartitionQueries {
                 header.getValue(HeaderField.CHANGE_SEQUENCE),
                 header.getValue(HeaderField.MISSING_BODY_COUNT),
                 RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE)));
-    }
-
-    private ConflictPage readConflictPage(
-            ConflictFilter filter, byte @Nullable [] cursor, int limit, UnaryOperator<ConflictRecord> mapper) {
-
-        var page = conflicts.listConflicts(filter, cursor, clampLimit(limit));
-        var items = new ArrayList<ConflictPage.Item>();
-        long decodedBytes = 0;
-        for (var item : page.items()) {
-            var conflict = mapper.apply(item.conflict());
-            items.add(new ConflictPage.Item(item.position(), conflict));
-            decodedBytes += conflict.loserContent().getSizeBytes();
-            if (decodedBytes >= MAX_DECODED_BYTES) {
-                return new ConflictPage(items, item.position());
-            }
-        }
-        return new ConflictPage(items, page.nextCursor());
-    }
-
-    private ConflictRecord decodeConflict(ConflictRecord conflict) {
-        return conflict.withLoserContent(
-                conflict.bodyState(), state.getBodyDecoder().decodeContent(conflict.loserContent()));
     }
 
     private static int clampLimit(int limit) {

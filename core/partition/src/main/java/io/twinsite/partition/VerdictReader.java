@@ -29,7 +29,7 @@ final class VerdictReader {
 
     /** See {@link PartitionQueries#findVerdict}. */
     Verdict findVerdict(Key key, Version version, long sourceSequence) {
-        if (conflicts.findConflict(key, version) != null) {
+        if (conflicts.hasConflict(key, version)) {
             return Verdict.LOST;
         }
         // During a snapshot import the applied index is 0, and a document may be present before its conflict records.
@@ -41,7 +41,7 @@ final class VerdictReader {
 
     /** See {@link PartitionQueries#findLocalVerdict}. */
     Verdict findLocalVerdict(Key key, Version version) {
-        if (conflicts.findConflict(key, version) != null) {
+        if (conflicts.hasConflict(key, version)) {
             return Verdict.LOST;
         }
         if (!mayHaveIssued(key, version)) {

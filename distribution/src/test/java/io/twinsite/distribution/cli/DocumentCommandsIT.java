@@ -1,13 +1,17 @@
 package io.twinsite.distribution.cli;
 
 import static io.twinsite.distribution.fixture.Commands.runCommand;
+import static io.twinsite.distribution.fixture.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinsite.distribution.fixture.CommandResult;
 import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.Role;
+import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.WriteResult;
@@ -15,6 +19,7 @@ import io.twinsite.tools.load.LoadResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -137,6 +142,35 @@ class DocumentCommandsIT {
     }
 
     @Test
+    void savesReplacedDocumentBeforeRestore() throws IOException {
+        ConflictJson conflict = createConflict("saved", "loser");
+        String casOption =
+                "--cas=" + CLUSTER.putDocument("east", "saved", "later").cas();
+        Path file = Files.writeString(directory.resolve("replaced.json"), "other data");
+        String[] arguments = {"conflicts", "restore", conflict.id(), "--yes", casOption, "--save-replaced=" + file};
+
+        CLUSTER.runTwinsite(arguments).assertExitCode(1);
+        assertThat(CLUSTER.getDocument("east", "saved")).isEqualTo("later");
+        Files.delete(file);
+        runSuccessfully(arguments);
+
+        var replaced = ApiJson.fromBytes(Files.readAllBytes(file), ConflictJson.Winner.class);
+        assertThat(Base64.getDecoder().decode(replaced.bodyBase64())).asString().isEqualTo("later");
+        assertThat(CLUSTER.getDocument("east", "saved")).isEqualTo("loser");
+    }
+
+    @Test
+    void followsConflictsAndResumesFromCursorFile() throws Exception {
+        Path file = directory.resolve("cursors.json");
+        createConflict("followed-1", "loser");
+        followUntilKey(file, "followed-1");
+
+        createConflict("followed-2", "loser");
+
+        assertThat(followUntilKey(file, "followed-2")).doesNotContain("followed-1");
+    }
+
+    @Test
     void exportsRecordsAndDeclaresPurgedRanges() throws IOException {
         ConflictJson conflict = createConflict("purged", "loser");
         Path file = directory.resolve("export.jsonl");
@@ -150,6 +184,32 @@ class DocumentCommandsIT {
         assertThat(runSuccessfully("conflicts", "export").stdout())
                 .contains("\"purged_ranges\":[{")
                 .doesNotContain(conflict.id());
+    }
+
+    /** Returns the output up to the record of {@code key}, once {@code cursorFile} holds its cursor. */
+    private static String followUntilKey(Path cursorFile, String key) throws Exception {
+        Path outputFile = cursorFile.resolveSibling(key + ".jsonl");
+        Process process = CLUSTER.createTwinsiteCommand(
+                        "conflicts", "follow", "--json", "--from-start", "--cursor-file=" + cursorFile)
+                .redirectOutput(outputFile.toFile())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try {
+            waitUntil("the cursor is saved", () -> {
+                // The last line of the output may be incomplete.
+                String cursors = Files.exists(cursorFile) ? contentOf(cursorFile.toFile()) : "";
+                return contentOf(outputFile.toFile())
+                        .lines()
+                        .filter(line -> line.contains(key) && line.endsWith("}}}}"))
+                        .anyMatch(line -> cursors.contains('"'
+                                + ApiJson.fromString(line, ConflictFeedLine.class)
+                                        .cursor()
+                                + '"'));
+            });
+            return Files.readString(outputFile);
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
     }
 
     private static String getWestUrlOption() {

@@ -11,8 +11,10 @@ import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
+import io.twinsite.protocol.http.ConflictRestoreResult;
 import io.twinsite.protocol.http.MetadataJson;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
@@ -73,13 +75,42 @@ class ConflictApiIT {
                 .asString(UTF_8)
                 .isEqualTo(largeBody);
 
-        east.fetchBytes(restore);
+        assertThat(east.fetchJson(restore, ConflictRestoreResult.class).replacedInLog())
+                .isTrue();
         CLUSTER.waitForDocument("west", "restored", largeBody);
         long laterCas = CLUSTER.putDocument("east", "restored", "later").cas();
 
         assertProblem(east, restore, ProblemCode.PRECONDITION_FAILED);
-        east.fetchBytes(restore.setHeader("If-Match", "\"" + laterCas + "\""));
+        var result = east.fetchJson(restore.setHeader("If-Match", "\"" + laterCas + "\""), ConflictRestoreResult.class);
+        assertThat(result.replacedInLog()).isFalse();
+        assertThat(Base64.getDecoder().decode(result.replaced().bodyBase64()))
+                .asString(UTF_8)
+                .isEqualTo("later");
         assertThat(CLUSTER.getDocument("east", "restored")).isEqualTo(largeBody);
+    }
+
+    @Test
+    void feedResumesFromItsCursorsWithTwoLargestBodies() {
+        var request = ApiRequest.get(ApiPaths.CONFLICT_FEED).setParameter("cursor", "now");
+        List<String> cursors = fetchLines(west, request, ConflictFeedLine.class).stream()
+                .map(ConflictFeedLine::cursor)
+                .toList();
+        createConflicts(CLUSTER, List.of("largest"), "l".repeat(20 << 20), "w".repeat(20 << 20));
+        CLUSTER.putDocument("west", "largest", "later");
+
+        var lines = fetchLines(west, request.setParameter("cursor", String.join(",", cursors)), ConflictFeedLine.class);
+
+        assertThat(lines.size()).isOne();
+        ConflictJson conflict = lines.getFirst().conflict();
+        assertThat(Base64.getDecoder().decode(conflict.loser().bodyBase64()))
+                .hasSize(20 << 20)
+                .startsWith('l');
+        assertThat(Base64.getDecoder().decode(conflict.winner().bodyBase64()))
+                .hasSize(20 << 20)
+                .startsWith('w');
+        assertThat(conflict.equals(
+                        exportConflicts(Map.of("key", "largest")).getFirst().conflict()))
+                .isTrue();
     }
 
     @Test

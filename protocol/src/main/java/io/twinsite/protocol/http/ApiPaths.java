@@ -44,10 +44,13 @@ public final class ApiPaths {
     /** GET with a {@link ConflictFilter} returns JSON Lines of {@link ConflictExportLine}. */
     public static final String CONFLICT_EXPORT = CONFLICTS + "/export";
 
+    /** GET with {@code partitions=&cursor=&follow=&heartbeat=} returns JSON Lines of {@link ConflictFeedLine}. */
+    public static final String CONFLICT_FEED = CONFLICTS + "/feed";
+
     /** POST {@code ?until=&scope=} removes records detected before {@code until}; returns a {@link PurgeResult}. */
     public static final String CONFLICT_PURGE = CONFLICTS + "/purge";
 
-    /** POST writes the loser back at this site, with an optional {@code If-Match}; returns a {@link WriteResult}. */
+    /** POST with {@code dry_run=} and an optional {@code If-Match} returns a {@link ConflictRestoreResult}. */
     public static final String CONFLICT_RESTORE = CONFLICTS + "/{id}/restore";
 
     /**

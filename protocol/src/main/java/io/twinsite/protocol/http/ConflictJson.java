@@ -3,6 +3,7 @@ package io.twinsite.protocol.http;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,31 @@ public record ConflictJson(
             long flags,
             Map<String, JsonNode> attributes) {}
 
-    /** The document's version and vector when the loser was rejected. The timestamp is 0 for a purged delete. */
-    public record Winner(VersionJson version, VectorJson vector) {}
+    /**
+     * The document when the loser was rejected. The timestamp is 0 for a purged delete.
+     *
+     * @param bodyState the components after it are null unless it is {@code PRESENT}
+     */
+    public record Winner(
+            VersionJson version,
+            VectorJson vector,
+            BodyState bodyState,
+            @Nullable Boolean deleted,
+            @JsonProperty("body_base64") @Nullable String bodyBase64,
+            @Nullable Long flags,
+            @Nullable Map<String, JsonNode> attributes) {
+        public Winner {
+            // A node of an earlier release sends no state.
+            bodyState = Objects.requireNonNullElse(bodyState, BodyState.NOT_RECORDED);
+        }
+    }
+
+    /** Whether a record holds the winner's content. */
+    public enum BodyState {
+        PRESENT,
+        /** The record was written before cluster version 2. */
+        NOT_RECORDED,
+        /** The content was damaged, and had no intact copy. */
+        UNAVAILABLE
+    }
 }

@@ -54,7 +54,8 @@ public final class HttpApi {
         routes.addAll(new LossRoutes(services, router, replicas).getRoutes());
         routes.addAll(new ConflictRoutes(site, services.clock(), conflictLog).getRoutes());
         routes.addAll(new RestoreRoutes(services, documents, conflictLog).getRoutes());
-        routes.addAll(new ChangeFeedRoutes(services, router, replicas).getRoutes());
+        routes.addAll(
+                new ChangeFeedRoutes(services, router, replicas, conflictLog, JsonViews::toConflictJson).getRoutes());
         routes.addAll(new StatusRoutes(services, statusCollector, health).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());
         routes.addAll(new ReplicationRoutes(services, router, replicas, membership::trustLocalMemberTable).getRoutes());

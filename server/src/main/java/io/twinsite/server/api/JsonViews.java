@@ -7,6 +7,9 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictJson;
@@ -50,8 +53,7 @@ public final class JsonViews {
                 bodyState == ConflictRecord.BodyState.PENDING,
                 Integer.toUnsignedLong(content.flags()),
                 parseAttributes(content.userAttributes()));
-        var winner = new ConflictJson.Winner(
-                VersionJson.fromVersion(conflict.winnerVersion()), VectorJson.fromVector(conflict.winnerVector()));
+        var winner = toWinnerJson(conflict.winnerVersion(), conflict.winnerVector(), conflict.winnerContent());
         return new ConflictJson(
                 ConflictId.fromRecord(conflict).toString(),
                 conflict.key().toString(),
@@ -60,6 +62,28 @@ public final class JsonViews {
                 conflict.reason().name().toLowerCase(Locale.ROOT),
                 loser,
                 winner);
+    }
+
+    static ConflictJson.Winner toWinnerJson(Version version, VersionVector vector, WinnerContent winner) {
+        var versionJson = VersionJson.fromVersion(version);
+        var vectorJson = VectorJson.fromVector(vector);
+        var bodyState = switch (winner.state()) {
+            case PRESENT, DELETED -> ConflictJson.BodyState.PRESENT;
+            case NOT_RECORDED -> ConflictJson.BodyState.NOT_RECORDED;
+            case UNAVAILABLE -> ConflictJson.BodyState.UNAVAILABLE;
+        };
+        if (bodyState != ConflictJson.BodyState.PRESENT) {
+            return new ConflictJson.Winner(versionJson, vectorJson, bodyState, null, null, null, null);
+        }
+        Content content = winner.content();
+        return new ConflictJson.Winner(
+                versionJson,
+                vectorJson,
+                bodyState,
+                winner.state() == WinnerContent.State.DELETED,
+                Base64.getEncoder().encodeToString(content.body()),
+                Integer.toUnsignedLong(content.flags()),
+                parseAttributes(content.userAttributes()));
     }
 
     public static SalvagedWriteJson toSalvagedWriteJson(Mutation write) {

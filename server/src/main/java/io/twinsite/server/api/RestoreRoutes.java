@@ -1,15 +1,22 @@
 package io.twinsite.server.api;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ConflictRestoreResult;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
@@ -37,8 +44,8 @@ final class RestoreRoutes {
     }
 
     List<Route> getRoutes() {
-        return List.of(
-                new Route(HttpMethod.POST, ApiPaths.CONFLICT_RESTORE, Permission.ADMINISTER, this::restoreLoser));
+        return List.of(new Route(
+                HttpMethod.POST, ApiPaths.CONFLICT_RESTORE, Permission.ADMINISTER, this::restoreLoser, "dry_run"));
     }
 
     private ApiResponse restoreLoser(ApiRequest request) {
@@ -71,7 +78,36 @@ final class RestoreRoutes {
                         conflict.loserContent(),
                         current,
                         services.storage().getClusterVersion());
-        return StoreResponses.toWriteResponse(documents.executeRequest(write), true);
+        DocumentMetadata metadata =
+                current == null ? DocumentMetadata.ABSENT : current.document().metadata();
+        WinnerContent content = readReplacedContent(id.key(), metadata);
+        var replaced = current == null ? null : JsonViews.toWinnerJson(metadata.version(), metadata.vector(), content);
+        boolean isInLog =
+                metadata.version().equals(conflict.winnerVersion()) && content.equals(conflict.winnerContent());
+        var written = request.parameters().getFlag("dry_run")
+                ? new Response.Written(metadata.version(), metadata.cas(), metadata.vector())
+                : StoreResponses.requireWritten(documents.executeRequest(write), true);
+        return ApiResponse.ofJson(new ConflictRestoreResult(
+                        VersionJson.fromVersion(written.version()), written.cas(), replaced, isInLog))
+                .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(written.cas()));
+    }
+
+    // The write is conditional on the CAS in `metadata`, so it replaces exactly this content.
+    private WinnerContent readReplacedContent(Key key, DocumentMetadata metadata) {
+        if (metadata.deleted()) {
+            return WinnerContent.DELETED;
+        }
+        Response response = documents.executeRequest(new Request.Get(key, true));
+        if (response instanceof Response.Failure failure && failure.code() == ErrorCode.DATA_LOST) {
+            return WinnerContent.UNAVAILABLE;
+        }
+        Document document =
+                StoreResponses.requireSuccess(response, Response.Found.class).document();
+        if (!document.metadata().version().equals(metadata.version())) {
+            throw new ApiException(
+                    ProblemCode.PRECONDITION_FAILED, "the document changed during the restore: key=" + key);
+        }
+        return WinnerContent.of(document.content());
     }
 
     // Without If-Match, a restore replaces only the write that beat the loser, never one that nobody has compared.

@@ -29,12 +29,17 @@ final class StoreResponses {
             return ApiResponse.ofStatus(HttpResponseStatus.ACCEPTED)
                     .setHeader(ApiHeaders.PREFERENCE_APPLIED, ApiHeaders.RESPOND_ASYNC);
         }
+        var written = requireWritten(response, isConditional);
+        return ApiResponse.ofJson(new WriteResult(VersionJson.fromVersion(written.version()), written.cas()))
+                .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(written.cas()));
+    }
+
+    /** Throws the failure of a write as {@link #toWriteResponse} does. */
+    static Response.Written requireWritten(Response response, boolean isConditional) {
         if (isConditional && response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_FOUND) {
             throw new ApiException(ProblemCode.PRECONDITION_FAILED, failure.message());
         }
-        var written = requireSuccess(response, Response.Written.class);
-        return ApiResponse.ofJson(new WriteResult(VersionJson.fromVersion(written.version()), written.cas()))
-                .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(written.cas()));
+        return requireSuccess(response, Response.Written.class);
     }
 
     private static ProblemCode toProblemCode(ErrorCode code) {

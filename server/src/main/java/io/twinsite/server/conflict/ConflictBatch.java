@@ -13,11 +13,11 @@ record ConflictBatch(List<Entry> entries, byte @Nullable [] nextCursor) {
     /**
      * One record.
      *
-     * @param contentBytes the size of the loser's content, which {@code conflict} omits if it is large
+     * @param contentBytes the size of both contents, which {@code conflict} omits if they are large
      */
     record Entry(byte[] position, ConflictRecord conflict, int contentBytes) {
         boolean lacksContent() {
-            return conflict.loserContent().getSizeBytes() != contentBytes;
+            return conflict.getContentBytes() != contentBytes;
         }
     }
 }

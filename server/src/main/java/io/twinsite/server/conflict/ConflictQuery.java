@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * waits for them once, not on every page. Thread-safe.
  */
 public final class ConflictQuery {
-    // Exceeds the largest batch: its byte limit plus one body.
-    private static final int MAX_LOADED_BODY_BYTES = 48 << 20;
+    // Exceeds the largest batch: its byte limit plus one record's two bodies.
+    private static final int MAX_LOADED_BODY_BYTES = 64 << 20;
 
     private final Semaphore bodyPermits = new Semaphore(MAX_LOADED_BODY_BYTES, true);
     private final ConflictFilter filter;

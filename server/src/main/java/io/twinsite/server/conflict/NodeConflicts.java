@@ -1,7 +1,6 @@
 package io.twinsite.server.conflict;
 
 import io.twinsite.model.ConflictRecord;
-import io.twinsite.model.Content;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
 import io.twinsite.partition.api.PartitionQueries;
@@ -24,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Answers conflict queries for the partitions that this node leads. */
 final class NodeConflicts {
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(1);
-
-    // The merge holds a page of every partition, so it omits large bodies; only those that it selects are read again.
-    private static final int INLINE_BYTES_PER_PAGE = 12 << 10;
-    private static final int INLINE_BYTES_PER_RECORD = 4 << 10;
 
     private final LeaderRouter router;
     private final LocalReplicas replicas;
@@ -126,17 +121,13 @@ final class NodeConflicts {
 
     private static ConflictBatch omitLargeBodies(ConflictPage page) {
         var entries = new ArrayList<ConflictBatch.Entry>();
-        long remainingBytes = INLINE_BYTES_PER_PAGE
-                + (long) INLINE_BYTES_PER_RECORD * page.items().size();
+        var budget = new InlineBudget(page.items().size());
         for (ConflictPage.Item item : page.items()) {
             ConflictRecord conflict = item.conflict();
-            int contentBytes = conflict.loserContent().getSizeBytes();
-            if (contentBytes <= remainingBytes) {
-                remainingBytes -= contentBytes;
-            } else {
-                conflict = conflict.withLoserContent(conflict.bodyState(), Content.EMPTY);
-            }
-            entries.add(new ConflictBatch.Entry(item.position(), conflict, contentBytes));
+            entries.add(new ConflictBatch.Entry(
+                    item.position(),
+                    budget.tryCharge(conflict) ? conflict : conflict.omitContents(),
+                    conflict.getContentBytes()));
         }
         return new ConflictBatch(entries, page.nextCursor());
     }

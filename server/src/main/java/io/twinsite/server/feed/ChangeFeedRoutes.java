@@ -1,10 +1,17 @@
 package io.twinsite.server.feed;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.partition.api.FeedPage;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ConflictJson;
+import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.NodeServices;
+import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
+import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
@@ -13,38 +20,71 @@ import io.twinsite.shard.NodeId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The change feed endpoint. */
+/** The endpoints of the change feed and the conflict feed. */
 public final class ChangeFeedRoutes {
     private final NodeServices services;
     private final FeedReader reader;
+    private final ConflictFeed conflictFeed;
 
-    public ChangeFeedRoutes(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
+    public ChangeFeedRoutes(
+            NodeServices services,
+            LeaderRouter router,
+            LocalReplicas replicas,
+            ConflictLog conflictLog,
+            Function<ConflictRecord, ConflictJson> conflictMapper) {
         this.services = services;
         this.reader = new FeedReader(services, router, replicas);
+        this.conflictFeed = new ConflictFeed(services, router, replicas, conflictLog, conflictMapper);
     }
 
     public List<Route> getRoutes() {
-        return List.of(new Route(
-                HttpMethod.GET,
-                ApiPaths.CHANGES,
-                Permission.READ,
-                this::streamChanges,
-                "partitions",
-                "kinds",
-                "cursor",
-                "follow",
-                "heartbeat"));
+        return List.of(
+                new Route(
+                        HttpMethod.GET,
+                        ApiPaths.CHANGES,
+                        Permission.READ,
+                        this::streamChanges,
+                        "partitions",
+                        "kinds",
+                        "cursor",
+                        "follow",
+                        "heartbeat"),
+                new Route(
+                        HttpMethod.GET,
+                        ApiPaths.CONFLICT_FEED,
+                        Permission.READ,
+                        this::streamConflicts,
+                        "partitions",
+                        "cursor",
+                        "follow",
+                        "heartbeat"));
     }
 
     private ApiResponse streamChanges(ApiRequest apiRequest) {
+        return streamFeed(apiRequest, request -> new DocumentFeed(reader, request));
+    }
+
+    private ApiResponse streamConflicts(ApiRequest apiRequest) {
+        if (!services.storage().getClusterVersion().isActive(ClusterVersion.V2)) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "the conflict feed is available once every node is upgraded: required_cluster_version="
+                            + ClusterVersion.V2);
+        }
+        return streamFeed(apiRequest, _ -> conflictFeed);
+    }
+
+    private <P extends FeedPage> ApiResponse streamFeed(
+            ApiRequest apiRequest, Function<FeedRequest, Feed<P>> feedFactory) {
         var request = FeedRequest.fromParameters(
                 apiRequest.parameters(), services.config().partitionCount());
         Set<Integer> partitions = Objects.requireNonNullElseGet(request.partitions(), this::getLedPartitions);
-        var session = new FeedSession(reader, request, partitions);
-        return ApiResponse.ofJsonLines(stream -> session.streamChanges(
+        var session = new FeedSession<>(feedFactory.apply(request), request, partitions);
+        return ApiResponse.ofJsonLines(stream -> session.streamPages(
                 stream,
                 () -> request.partitions() == null && !getLedPartitions().equals(partitions)));
     }

@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of many partitions' change feeds, with one call to each leader. */
@@ -25,20 +23,16 @@ final class FeedReader {
     private final NodeServices services;
     private final LeaderRouter router;
     private final AtomicReferenceArray<@Nullable LongSupplier> sequenceViews;
-    private final Procedure<Query, Result> procedure;
+    private final Procedure<FeedQuery, Result> procedure;
 
-    /** A partition without a cursor starts at its current end. */
-    record Query(List<Integer> partitions, Map<Integer, ChangeCursor> cursors, int limit) {}
-
-    /** Holds only the pages that moved their cursor. */
-    record Result(List<Integer> partitions, Map<Integer, ChangePage> pages) implements LeaderRouter.PartialResult {}
+    record Result(List<Integer> partitions, Map<Integer, ChangePage> pages) implements Feed.Result<ChangePage> {}
 
     FeedReader(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
         this.services = services;
         this.router = router;
         this.sequenceViews = new AtomicReferenceArray<>(services.config().partitionCount());
         this.procedure = new Procedure<>(
-                services, "feed.read", Query.class, Result.class, query -> readLocally(replicas, query));
+                services, "feed.read", FeedQuery.class, Result.class, query -> readLocally(replicas, query));
     }
 
     /**
@@ -61,25 +55,16 @@ final class FeedReader {
                 router.getLocalSite(),
                 partitions,
                 procedure,
-                ledPartitions -> {
-                    var ledCursors = ledPartitions.stream()
-                            .filter(cursors::containsKey)
-                            .collect(Collectors.toMap(Function.identity(), cursors::get));
-                    return new Query(ledPartitions, ledCursors, limit);
-                },
+                ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit),
                 policy);
     }
 
-    private Result readLocally(LocalReplicas replicas, Query query) {
+    private Result readLocally(LocalReplicas replicas, FeedQuery query) {
         SortedMap<Integer, ChangePage> pages = replicas.queryLeaders(query.partitions(), (partition, queries) -> {
             sequenceViews.setRelease(partition, queries.getChangeSequenceView());
             ChangeCursor cursor = query.cursors().get(partition);
             return queries.readChanges(cursor == null ? queries.getEndCursor() : cursor, query.limit());
         });
-        List<Integer> ledPartitions = List.copyOf(pages.keySet());
-        pages.entrySet()
-                .removeIf(page ->
-                        page.getValue().nextCursor().equals(query.cursors().get(page.getKey())));
-        return new Result(ledPartitions, pages);
+        return new Result(List.copyOf(pages.keySet()), query.selectAdvancedPages(pages));
     }
 }

@@ -1,8 +1,7 @@
 package io.twinsite.server.feed;
 
-import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
-import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.FeedPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
@@ -21,8 +20,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
-/** Streams one change feed response. It polls only as fast as the client reads, so a slow client costs no memory. */
-final class FeedSession {
+/** Streams one feed response. It polls only as fast as the client reads, so a slow client costs no memory. */
+final class FeedSession<P extends FeedPage> {
     // A partition without a leader must not delay the others; the next poll includes it again.
     private static final Policy FOLLOW_POLICY = new Policy(Duration.ZERO, Policy.QUERY.callTimeout(), true);
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
@@ -32,17 +31,18 @@ final class FeedSession {
     private static final long BUSY_POLL_INTERVAL_MILLIS = 25;
     private static final int MIN_BUSY_PAGE_COUNT = 16;
 
-    private final FeedReader reader;
+    private final Feed<P> feed;
     private final FeedRequest request;
-    private final ChangeEncoder encoder = new ChangeEncoder();
+
     private final Set<Integer> partitions;
+    private final Set<Integer> unfinishedPartitions = new HashSet<>();
     private final Map<Integer, ChangeCursor> cursors;
-    private SiteResults<FeedReader.Result> poll;
+    private SiteResults<? extends Feed.Result<P>> poll;
     private Deadline nextFullPoll = Deadline.fromNow(Duration.ZERO);
 
     /** Makes the first poll, so that a feed that starts now holds every write made after its response began. */
-    FeedSession(FeedReader reader, FeedRequest request, Set<Integer> partitions) {
-        this.reader = reader;
+    FeedSession(Feed<P> feed, FeedRequest request, Set<Integer> partitions) {
+        this.feed = feed;
         this.request = request;
         this.partitions = new TreeSet<>(partitions);
         this.cursors = new HashMap<>(request.cursors());
@@ -52,12 +52,12 @@ final class FeedSession {
         poll = pollPartitions();
     }
 
-    /** Writes changes until all are delivered or, when following, until {@code shouldStop} or a disconnect. */
-    void streamChanges(LineStream stream, BooleanSupplier shouldStop) {
+    /** Writes pages until all are delivered or, when following, until {@code shouldStop} or a disconnect. */
+    void streamPages(LineStream stream, BooleanSupplier shouldStop) {
         long intervalMillis = MIN_POLL_INTERVAL_MILLIS;
         var nextHeartbeat = Deadline.fromNow(request.heartbeat());
         while (true) {
-            List<ChangePage> pages = deliverPoll(stream);
+            List<P> pages = deliverPoll(stream);
             if (request.heartbeat().isPositive() && nextHeartbeat.hasExpired()) {
                 stream.endLine();
                 nextHeartbeat = Deadline.fromNow(request.heartbeat());
@@ -66,7 +66,7 @@ final class FeedSession {
             if (request.follow() ? shouldStop.getAsBoolean() : partitions.isEmpty()) {
                 return;
             }
-            if (pages.stream().noneMatch(ChangePage::hasMore)) {
+            if (pages.stream().noneMatch(FeedPage::hasMore)) {
                 intervalMillis = computePollIntervalMillis(intervalMillis, pages.size());
                 Blocking.sleepFor(Duration.ofMillis(intervalMillis));
             }
@@ -81,56 +81,36 @@ final class FeedSession {
         return pageCount < MIN_BUSY_PAGE_COUNT ? MIN_POLL_INTERVAL_MILLIS : BUSY_POLL_INTERVAL_MILLIS;
     }
 
-    private SiteResults<FeedReader.Result> pollPartitions() {
+    private SiteResults<? extends Feed.Result<P>> pollPartitions() {
         if (request.follow() && cursors.keySet().containsAll(partitions)) {
-            return requireValidCursors(reader.readPages(selectPartitionsToPoll(), cursors, FOLLOW_POLICY));
+            return feed.readPages(selectPartitionsToPoll(), cursors, FOLLOW_POLICY);
         }
-        var results = requireValidCursors(reader.readPages(partitions, cursors, Policy.QUERY));
+        var results = feed.readPages(partitions, cursors, Policy.QUERY);
         results.describeMissingPartitions().ifPresent(description -> {
             throw new ApiException(ProblemCode.UNAVAILABLE, description);
         });
         return results;
     }
 
-    // FeedReader.isUnchanged may be stale, so each partition is still polled as often as in an idle feed.
+    // Feed.isUnchanged may be stale, so each partition is still polled as often as in an idle feed.
     private Collection<Integer> selectPartitionsToPoll() {
         if (nextFullPoll.hasExpired()) {
             nextFullPoll = Deadline.fromNow(Duration.ofMillis(MAX_POLL_INTERVAL_MILLIS));
             return partitions;
         }
         return partitions.stream()
-                .filter(partition -> !reader.isUnchanged(partition, cursors.get(partition)))
+                .filter(partition -> unfinishedPartitions.contains(partition)
+                        || !feed.isUnchanged(partition, cursors.get(partition)))
                 .toList();
     }
 
-    // After the first poll the exception truncates the response, and the client's next request gets the problem.
-    private SiteResults<FeedReader.Result> requireValidCursors(SiteResults<FeedReader.Result> results) {
-        var expiredPartitions = new TreeSet<Integer>();
-        for (FeedReader.Result result : results.results()) {
-            result.pages().forEach((partition, page) -> {
-                if (page.historyReplaced()
-                        || (page.omitsDeletes() && request.kinds().contains(Change.Kind.DELETE))) {
-                    expiredPartitions.add(partition);
-                }
-            });
-        }
-        if (!expiredPartitions.isEmpty()) {
-            throw new ApiException(
-                    ProblemCode.CURSOR_EXPIRED,
-                    "a purge of tombstones or a recovery removed changes after the cursor; discard the copy of these"
-                            + " partitions and read them from the beginning: partitions=" + expiredPartitions,
-                    List.copyOf(expiredPartitions));
-        }
-        return results;
-    }
-
     /** Writes the last poll's changes, advances the cursors and returns the pages that made progress. */
-    private List<ChangePage> deliverPoll(LineStream stream) {
-        var pages = new ArrayList<ChangePage>();
-        var unfinishedPartitions = new HashSet<Integer>();
-        for (FeedReader.Result result : poll.results()) {
+    private List<P> deliverPoll(LineStream stream) {
+        var pages = new ArrayList<P>();
+        unfinishedPartitions.clear();
+        for (Feed.Result<P> result : poll.results()) {
             result.pages().forEach((partition, page) -> {
-                writePage(stream, partition, page);
+                feed.writePage(stream, partition, cursors.getOrDefault(partition, ChangeCursor.START), page);
                 cursors.put(partition, page.nextCursor());
                 pages.add(page);
                 if (page.hasMore()) {
@@ -142,33 +122,5 @@ final class FeedSession {
             partitions.retainAll(unfinishedPartitions);
         }
         return pages;
-    }
-
-    // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
-    private void writePage(LineStream stream, int partition, ChangePage page) {
-        page.lostRecords().forEach(lost -> {
-            // Only the page's last line may advance the cursor.
-            boolean isLastLine = page.changes().isEmpty() && page.lostRecords().size() == 1;
-            ChangeCursor cursor = isLastLine ? page.nextCursor() : cursors.getOrDefault(partition, ChangeCursor.START);
-            encoder.writeLoss(stream.getGenerator(), partition, cursor, lost.key());
-            stream.endLine();
-        });
-        List<Change> changes = page.changes();
-        int lastIndex = changes.size() - 1;
-        while (lastIndex >= 0 && !isRequested(changes.get(lastIndex))) {
-            lastIndex--;
-        }
-        for (int index = 0; index <= lastIndex; index++) {
-            Change change = changes.get(index);
-            if (isRequested(change)) {
-                ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
-                encoder.writeChange(stream.getGenerator(), partition, cursor, change);
-                stream.endLine();
-            }
-        }
-    }
-
-    private boolean isRequested(Change change) {
-        return request.kinds().contains(change.kind());
     }
 }

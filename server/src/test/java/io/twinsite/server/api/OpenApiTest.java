@@ -21,7 +21,9 @@ import io.twinsite.protocol.http.ClockAcceptance;
 import io.twinsite.protocol.http.ClockOffset;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictPage;
+import io.twinsite.protocol.http.ConflictRestoreResult;
 import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.LockResult;
 import io.twinsite.protocol.http.PartitionList;
@@ -108,7 +110,9 @@ class OpenApiTest {
                 ClockOffset.class,
                 ClusterStatus.class,
                 ConflictExportLine.class,
+                ConflictFeedLine.class,
                 ConflictPage.class,
+                ConflictRestoreResult.class,
                 Explanation.class,
                 LockResult.class,
                 PartitionList.class,

@@ -9,6 +9,7 @@ import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.server.gateway.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ class ConflictMergerTest {
             Content.EMPTY,
             ConflictRecord.Reason.RECOVERY,
             Version.NONE,
-            VersionVector.EMPTY);
+            VersionVector.EMPTY,
+            WinnerContent.NOT_RECORDED);
 
     /** A partition whose filter matches even positions, and that examines {@code pageSize} positions for each page. */
     private record FakePartition(List<Integer> positions, int pageSize, int contentBytes) {

@@ -17,7 +17,8 @@ public record ChangePage(
         boolean hasMore,
         boolean omitsDeletes,
         boolean historyReplaced,
-        List<LostRecord> lostRecords) {
+        List<LostRecord> lostRecords)
+        implements FeedPage {
 
     public ChangePage {
         lostRecords = Objects.requireNonNullElse(lostRecords, List.of());

@@ -21,8 +21,8 @@ public interface PartitionQueries {
      */
     ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit);
 
-    /** Like {@link #listConflicts}, but every record's content is empty. */
-    ConflictPage listConflictsWithoutBodies(ConflictFilter filter, byte @Nullable [] cursor, int limit);
+    /** Returns the conflict records after {@code cursor} in commit order. A null cursor stands for the current end. */
+    ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit);
 
     @Nullable
     ConflictRecord findConflict(Key key, Version loserVersion);

@@ -34,6 +34,10 @@ public final class ConflictKeys {
                 .array();
     }
 
+    static byte[] encodeSequenceKey(long sequence) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(sequence).array();
+    }
+
     static byte[] encodeTimePrefix(long detectedMillis) {
         return encodeTimeKey(detectedMillis, new byte[0]);
     }

@@ -1,5 +1,7 @@
 package io.twinsite.partition.conflict;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.Key;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.partition.proposal.BatchTask;
@@ -11,25 +13,30 @@ import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
  * Removes the records that match a filter, in batches. Each batch declares its time range in the same Raft entry. Reads
- * only the time index, because the records are in a different order on disk.
+ * only the time index and reference counts, because the records are in a different order on disk.
  */
 final class ConflictPurge implements BatchTask.Job {
     private static final int RECORDS_PER_BATCH = 128;
 
     private final LeaderState state;
 
+    private final WinnerStore winners;
     private final ConflictFilter filter;
     private final Consumer<ConflictPurge> onFinished;
     private final PendingLoads loads = new PendingLoads();
     private byte[] nextTimeKey;
     private long purgedCount;
 
-    ConflictPurge(LeaderState state, ConflictFilter filter, Consumer<ConflictPurge> onFinished) {
+    private record Batch(List<TableRecord> rows, Map<Long, byte[]> countRows) {}
+
+    ConflictPurge(LeaderState state, WinnerStore winners, ConflictFilter filter, Consumer<ConflictPurge> onFinished) {
         this.state = state;
+        this.winners = winners;
         this.nextTimeKey = ConflictKeys.encodeTimePrefix(filter.sinceMillis());
         this.filter = filter;
         this.onFinished = onFinished;
@@ -41,16 +48,18 @@ final class ConflictPurge implements BatchTask.Job {
 
     @Override
     public boolean runBatch(WorkQueue queue) {
-        var rows = loads.tryRead(state.getContext().getStorage(), this::readRows);
-        if (rows == null) {
+        var batch = loads.tryRead(state.getContext().getStorage(), this::readBatch);
+        if (batch == null) {
             return true;
         }
+        var rows = batch.rows();
         queue.consumeScanBudget();
         var ranges = new ArrayList<PurgedRange>();
         for (var row : rows) {
             var conflict = ConflictKeys.decodeTimeKey(row.key());
             queue.consumeBudget(row.key().length);
             if (conflict.matchesFilter(filter) && deleteConflict(conflict)) {
+                deleteReferences(conflict.key(), decodeReferences(row), batch);
                 ranges.add(new PurgedRange(conflict.detectedMillis(), conflict.detectedMillis() + 1, 1));
             }
         }
@@ -63,16 +72,34 @@ final class ConflictPurge implements BatchTask.Job {
         return true;
     }
 
-    private List<TableRecord> readRows() {
+    private Batch readBatch() {
         // declareRange reads this record after the batch has had effects.
         var _ = state.getRecord(Table.PURGED_RANGES, PurgedRanges.RECORD_KEY);
-        return state.getCommitted()
+        var rows = state.getCommitted()
                 .getTable(Table.CONFLICTS_BY_TIME)
                 .scanRecords(
                         nextTimeKey,
                         ConflictKeys.encodeTimePrefix(filter.untilMillis()),
                         RECORDS_PER_BATCH,
                         Integer.MAX_VALUE);
+        var winnerIds = rows.stream()
+                .map(ConflictPurge::decodeReferences)
+                .filter(ConflictReferences::hasWinnerId)
+                .map(ConflictReferences::winnerId);
+        return new Batch(rows, winners.readCountRows(winnerIds));
+    }
+
+    private static ConflictReferences decodeReferences(TableRecord row) {
+        return ConflictReferences.readFrom(new ByteReader(row.value()));
+    }
+
+    private void deleteReferences(Key key, ConflictReferences references, Batch batch) {
+        if (references.hasSequence()) {
+            state.deleteRecord(Table.CONFLICTS_BY_SEQUENCE, ConflictKeys.encodeSequenceKey(references.sequence()));
+        }
+        if (references.hasWinnerId()) {
+            winners.removeReference(key, references.winnerId(), batch.countRows());
+        }
     }
 
     /** Returns false if an uncommitted batch of another purge has already deleted the record. */

@@ -15,13 +15,15 @@ import java.util.function.Consumer;
 public final class ConflictPurger {
     private final LeaderState state;
     private final Replies replies;
+    private final WinnerStore winners;
     private final List<Consumer<Response>> waitingCallbacks = new ArrayList<>();
     private final VerdictFloors verdictFloors;
     private boolean isRetentionPurgeRunning;
 
-    public ConflictPurger(LeaderState state, Replies replies) {
+    public ConflictPurger(LeaderState state, Replies replies, WinnerStore winners) {
         this.state = state;
         this.replies = replies;
+        this.winners = winners;
         this.verdictFloors = new VerdictFloors(state);
     }
 
@@ -58,6 +60,6 @@ public final class ConflictPurger {
     }
 
     private void startPurge(ConflictFilter filter, Consumer<ConflictPurge> onFinished) {
-        new BatchTask(state, new ConflictPurge(state, filter, onFinished)).start();
+        new BatchTask(state, new ConflictPurge(state, winners, filter, onFinished)).start();
     }
 }

@@ -1,6 +1,5 @@
 package io.twinsite.partition.conflict;
 
-import io.twinsite.model.ByteReader;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
@@ -15,28 +14,37 @@ import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.TableRecord;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Queries one replica's committed conflict log. */
 public final class ConflictReader {
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final int MAX_PAGE_BYTES = ConflictDecoder.MAX_READ_BYTES;
     private static final int MAX_SKIPPED_RECORDS = 256;
 
     private final AppliedState state;
 
     private record ScanRange(Table table, byte[] fromKey, byte @Nullable [] toKey) {}
 
+    private record Match(byte[] position, StoredConflict stored) {}
+
     public ConflictReader(AppliedState state) {
         this.state = state;
     }
 
     public @Nullable ConflictRecord findConflict(Key key, Version loserVersion) {
-        return findById(ConflictKeys.encodeId(key, loserVersion));
+        byte[] value = state.getTable(Table.CONFLICTS).getRecord(ConflictKeys.encodeId(key, loserVersion));
+        return value == null
+                ? null
+                : new ConflictDecoder(state)
+                        .decodeRecords(List.of(StoredConflict.decode(value)))
+                        .getFirst();
+    }
+
+    public boolean hasConflict(Key key, Version loserVersion) {
+        return state.getTable(Table.CONFLICTS).getRecord(ConflictKeys.encodeId(key, loserVersion)) != null;
     }
 
     public List<PurgedRange> listPurgedRanges() {
@@ -56,13 +64,13 @@ public final class ConflictReader {
                 : lossMillis;
     }
 
-    /** Returns up to {@code limit} records after {@code cursor}, with their content as it is stored. */
+    /** Returns up to {@code limit} records after {@code cursor}. */
     public ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit) {
         if (!hasRecordsOfOrigin(filter)) {
             return new ConflictPage(List.of(), null);
         }
         var range = selectRange(filter);
-        var items = new ArrayList<ConflictPage.Item>();
+        var items = new ArrayList<Match>();
         byte[] fromKey = cursor == null || Arrays.compareUnsigned(cursor, range.fromKey()) < 0
                 ? range.fromKey()
                 : Arrays.copyOf(cursor, cursor.length + 1);
@@ -72,20 +80,26 @@ public final class ConflictReader {
             var rows = state.getTable(range.table())
                     .scanRecords(fromKey, range.toKey(), limit - items.size() + skippedCount, MAX_PAGE_BYTES);
             if (rows.isEmpty()) {
-                return new ConflictPage(items, null);
+                return decodePage(items, null);
             }
-            var records = new ArrayDeque<>(range.table() == Table.CONFLICTS ? rows : readIndexedRecords(rows, filter));
+            var records = new BatchedLookup(
+                    state.getTable(Table.CONFLICTS),
+                    range.table() == Table.CONFLICTS ? rows : readIndexedRecords(rows, filter));
             for (var row : rows) {
-                var conflict = readConflict(range.table(), row, filter, records);
-                if (conflict != null
-                        && filter.matchesConflict(conflict.key(), conflict.loserVersion(), conflict.detectedMillis())) {
-                    items.add(new ConflictPage.Item(row.key(), conflict));
+                var stored = readConflict(range.table(), row, filter, records);
+                if (stored != null
+                        && filter.matchesConflict(
+                                stored.conflict().key(),
+                                stored.conflict().loserVersion(),
+                                stored.conflict().detectedMillis())) {
+                    items.add(new Match(row.key(), stored));
                 } else {
                     skippedCount++;
                 }
-                examinedBytes += conflict == null ? 0 : conflict.loserContent().getSizeBytes();
+                examinedBytes +=
+                        stored == null ? 0 : stored.conflict().loserContent().getSizeBytes();
                 if (items.size() == limit || skippedCount == MAX_SKIPPED_RECORDS || examinedBytes >= MAX_PAGE_BYTES) {
-                    return new ConflictPage(items, row.key());
+                    return decodePage(items, row.key());
                 }
             }
             fromKey = rows.getLast().getSuccessorKey();
@@ -112,20 +126,24 @@ public final class ConflictReader {
     }
 
     // A matching index row lacks its record only while a snapshot import is in progress.
-    private @Nullable ConflictRecord readConflict(
-            Table table, TableRecord row, ConflictFilter filter, Queue<TableRecord> records) {
+    private static @Nullable StoredConflict readConflict(
+            Table table, TableRecord row, ConflictFilter filter, BatchedLookup records) {
         if (table != Table.CONFLICTS && !ConflictKeys.decodeTimeKey(row.key()).matchesFilter(filter)) {
             return null;
         }
         byte[] id = table == Table.CONFLICTS ? row.key() : ConflictKeys.extractId(row.key());
-        return !records.isEmpty() && Arrays.equals(records.element().key(), id)
-                ? ConflictRecord.readFrom(new ByteReader(records.remove().value()))
-                : findById(id);
+        byte[] value = records.getValue(id);
+        return value == null ? null : StoredConflict.decode(value);
     }
 
-    private @Nullable ConflictRecord findById(byte[] id) {
-        byte[] value = state.getTable(Table.CONFLICTS).getRecord(id);
-        return value == null ? null : ConflictRecord.readFrom(new ByteReader(value));
+    private ConflictPage decodePage(List<Match> matches, byte @Nullable [] nextCursor) {
+        var items = new ArrayList<ConflictPage.Item>();
+        for (var conflict : new ConflictDecoder(state)
+                .decodeRecords(matches.stream().map(Match::stored).toList())) {
+            items.add(new ConflictPage.Item(matches.get(items.size()).position(), conflict));
+        }
+        return new ConflictPage(
+                items, items.size() < matches.size() ? items.getLast().position() : nextCursor);
     }
 
     private static ScanRange selectRange(ConflictFilter filter) {

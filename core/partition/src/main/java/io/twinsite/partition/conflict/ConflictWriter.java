@@ -1,12 +1,11 @@
 package io.twinsite.partition.conflict;
 
-import io.twinsite.model.ByteReader;
-import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
@@ -15,12 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds records to the conflict log, in the same Raft entry as the decision that they record. */
 public final class ConflictWriter {
-    private static final byte[] NO_VALUE = {};
 
     private final LeaderState state;
+    private final WinnerStore winners;
 
     public ConflictWriter(LeaderState state) {
         this.state = state;
+        this.winners = new WinnerStore(state);
+    }
+
+    public WinnerStore getWinners() {
+        return winners;
     }
 
     /** Records a local write that loses to a lock holder's. Null {@code loserContent} means a delete. */
@@ -42,19 +46,26 @@ public final class ConflictWriter {
                 loserContent == null ? Content.EMPTY : loserContent,
                 ConflictRecord.Reason.LOCK_HOLDER,
                 winnerVersion,
-                winnerVector));
+                winnerVector,
+                WinnerContent.NOT_RECORDED));
     }
 
-    /** Adds a record whose ID the log does not hold yet. */
+    /** Adds a record whose ID the log does not hold yet. From cluster version 2, adds its winner's content too. */
     public void addRecord(ConflictRecord conflict) {
         byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
-        putRecord(id, conflict);
-        state.putRecord(Table.CONFLICTS_BY_TIME, ConflictKeys.encodeTimeKey(conflict.detectedMillis(), id), NO_VALUE);
+        long sequence = state.addValue(HeaderField.CONFLICTS_LOST, 1);
+        var stored = winners.isEnabled()
+                ? addReferences(id, conflict, sequence)
+                : new StoredConflict(conflict, ConflictReferences.NONE);
+        state.putRecord(Table.CONFLICTS, id, stored.encode());
+        state.putRecord(
+                Table.CONFLICTS_BY_TIME,
+                ConflictKeys.encodeTimeKey(conflict.detectedMillis(), id),
+                stored.references().encode());
         state.addValue(HeaderField.CONFLICT_COUNT, 1);
         if (conflict.loserVersion().site() == state.getContext().getSite()) {
             state.addValue(HeaderField.LOCAL_CONFLICT_COUNT, 1);
         }
-        state.addValue(HeaderField.CONFLICTS_LOST, 1);
         state.getContext().countEvent(StoreCounter.CONFLICTS_LOST);
     }
 
@@ -67,18 +78,25 @@ public final class ConflictWriter {
         byte[] id = ConflictKeys.encodeId(key, loserVersion);
         byte[] value = state.getRecord(Table.CONFLICTS, id);
         if (value != null) {
-            var conflict = ConflictRecord.readFrom(new ByteReader(value));
-            putRecord(
-                    id,
-                    loserContent == null
-                            ? conflict.withLoserContent(ConflictRecord.BodyState.DISCARDED, Content.EMPTY)
-                            : conflict.withLoserContent(ConflictRecord.BodyState.PRESENT, loserContent));
+            var stored = StoredConflict.decode(value);
+            var conflict = loserContent == null
+                    ? stored.conflict().withLoserContent(ConflictRecord.BodyState.DISCARDED, Content.EMPTY)
+                    : stored.conflict().withLoserContent(ConflictRecord.BodyState.PRESENT, loserContent);
+            state.putRecord(Table.CONFLICTS, id, new StoredConflict(conflict, stored.references()).encode());
         }
     }
 
-    private void putRecord(byte[] id, ConflictRecord conflict) {
-        var writer = new ByteWriter();
-        conflict.writeTo(writer);
-        state.putRecord(Table.CONFLICTS, id, writer.toByteArray());
+    private StoredConflict addReferences(byte[] id, ConflictRecord conflict, long sequence) {
+        var winner = winners.addReference(conflict.key(), conflict.winnerVersion(), sequence);
+        state.putRecord(Table.CONFLICTS_BY_SEQUENCE, ConflictKeys.encodeSequenceKey(sequence), id);
+        if (state.getValue(HeaderField.FIRST_INDEXED_CONFLICT) == 0) {
+            state.setValue(HeaderField.FIRST_INDEXED_CONFLICT, sequence);
+        }
+        return new StoredConflict(
+                conflict.withContents(
+                        conflict.bodyState(),
+                        conflict.loserContent(),
+                        new WinnerContent(winner.state(), Content.EMPTY)),
+                new ConflictReferences(sequence, winner.winnerId()));
     }
 }

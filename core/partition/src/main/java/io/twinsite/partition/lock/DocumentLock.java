@@ -39,6 +39,7 @@ final class DocumentLock {
     private final Runnable onRemoved;
     private final WriteQueue queue;
     private final HeldMismatches heldMismatches;
+    private final HolderContent holderContent;
     private final BatchTask drainTask;
     private final PendingLoads loads = new PendingLoads();
     private TimerQueue.@Nullable Timer expiryTimer;
@@ -60,6 +61,7 @@ final class DocumentLock {
         this.onRemoved = onRemoved;
         this.queue = new WriteQueue(state, key, lockRecord);
         this.heldMismatches = new HeldMismatches(state, services.replies());
+        this.holderContent = new HolderContent(services, key, lockRecord);
         this.drainTask = new BatchTask(state, WorkClass.LOCK_DRAIN, this::drainBatch);
     }
 
@@ -138,6 +140,7 @@ final class DocumentLock {
         if (response instanceof Response.Written written) {
             // An import leaves the version unchanged, and beats no write.
             if (written.version().isNewerThan(before.version())) {
+                holderContent.releaseContent();
                 lockRecord.holderWrite = new HolderWrite(
                         lockRecord.headPosition,
                         lockRecord.tailPosition,
@@ -211,10 +214,16 @@ final class DocumentLock {
                 return true;
             }
             services.damageGuard().requireDrainable(key);
+            if (!services.winners().hasCapacityFor(key) || !holderContent.tryLoadContent(loads)) {
+                return true;
+            }
         }
         try {
-            while (canDrain() && workQueue.hasBudget() && queue.tryReadHead(loads)) {
-                applyDeferredWrite(queue.removeHead());
+            while (canDrain()
+                    && workQueue.hasBudget()
+                    && services.winners().hasCapacityFor(key)
+                    && queue.tryReadHead(loads)) {
+                holderContent.applyHead(queue.removeHead(), this::applyDeferredWrite);
                 grantQueuedLockIfNext();
             }
         } catch (CorruptionException damage) {

@@ -1,6 +1,7 @@
 package io.twinsite.partition.lock;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.conflict.WinnerStore;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
@@ -21,4 +22,5 @@ public record LockServices(
         DocumentWriter documents,
         LocalWriter localWriter,
         DamageGuard damageGuard,
+        WinnerStore winners,
         Consumer<Mutation> mutationResolver) {}

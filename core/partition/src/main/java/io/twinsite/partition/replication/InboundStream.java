@@ -134,7 +134,10 @@ public final class InboundStream {
         return current == null ? Metadata.LOCKED : new Metadata(current.version(), current.vector(), current.cas());
     }
 
-    /** Commits {@code resolution}, or returns false if the CAS has changed or the document is locked or has a queue. */
+    /**
+     * Commits {@code resolution}, or returns false if the CAS has changed, the document is locked, damaged or has a queue,
+     * or it wins and its content cannot be copied now.
+     */
     public boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution) {
         if (isReplayed(mutation)) {
             return true;
@@ -142,6 +145,9 @@ public final class InboundStream {
         var current = documents.getMetadata(mutation.key());
         if (current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
+            return false;
+        }
+        if (!resolver.canApplyNow(mutation.key(), current, resolution)) {
             return false;
         }
         advanceCheckpoint(mutation);
@@ -174,11 +180,17 @@ public final class InboundStream {
             mergeCoordinator.handleControl(mutation);
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
             dictionaries.receiveDictionary(mutation);
-        } else if (locks.isBlocked(mutation.key()) || damageGuard.findResolvableMetadata(mutation.key()) == null) {
+        } else if (mustDefer(mutation)) {
             locks.deferMutation(mutation);
         } else {
             resolver.resolveMutation(mutation);
         }
+    }
+
+    private boolean mustDefer(Mutation entry) {
+        var current = locks.isBlocked(entry.key()) ? null : damageGuard.findResolvableMetadata(entry.key());
+        return current == null
+                || (entry.kind().isDisplaced() && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
     }
 
     private void acceptOffer(StreamOffer offer) {

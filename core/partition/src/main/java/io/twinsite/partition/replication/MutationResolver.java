@@ -5,10 +5,12 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
 import io.twinsite.model.ConflictRecord.Reason;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.VersionVector;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.backlog.MissingBodies;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.document.DocumentWriter;
@@ -71,6 +73,12 @@ public final class MutationResolver {
 
     MissingBodies getMissingBodies() {
         return missingBodies;
+    }
+
+    /** Returns false if {@code resolution} may record a loser, and the winner's content cannot be copied now. */
+    boolean canApplyNow(Key key, DocumentMetadata current, Resolution resolution) {
+        boolean mayLose = resolution == Resolution.LOST || (resolution == Resolution.DUPLICATE && hasSourceRegressed());
+        return !mayLose || conflicts.getWinners().canCopyNow(key, current);
     }
 
     void registerArrival(Mutation mutation) {
@@ -196,7 +204,8 @@ public final class MutationResolver {
                 write.content(),
                 reason,
                 winner.version(),
-                winner.vector()));
+                winner.vector(),
+                WinnerContent.NOT_RECORDED));
     }
 
     // The sender dropped its vector with the tombstone. Clearing its entry here keeps the sites' vectors identical.

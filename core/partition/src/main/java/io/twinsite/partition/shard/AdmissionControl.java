@@ -17,10 +17,14 @@ public final class AdmissionControl {
     /** A partition that is flooded or does not commit leaves the rest to the others. */
     public static final int MAX_ACTIVE_REQUESTS_PER_PARTITION = 4096;
 
+    /** A loser of a few bytes may copy a winner of 20 MiB, which no limit on requests or frames accounts for. */
+    private static final long MAX_PENDING_WINNER_BYTES = 8 << 20;
+
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final DrainBudget drainBudget = new DrainBudget();
     private long pendingBytes;
+    private long pendingWinnerBytes;
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
@@ -45,6 +49,15 @@ public final class AdmissionControl {
 
     public void addPendingBytes(long deltaBytes) {
         pendingBytes += deltaBytes;
+    }
+
+    /** Returns whether another conflict winner's content may be copied into an uncommitted entry. */
+    public boolean hasWinnerCapacity() {
+        return pendingWinnerBytes < MAX_PENDING_WINNER_BYTES;
+    }
+
+    public void addPendingWinnerBytes(long deltaBytes) {
+        pendingWinnerBytes += deltaBytes;
     }
 
     /** Counts the requests that wait for a commit or a read-index. Those from a lock's queue do not count. */

@@ -18,6 +18,7 @@ public enum HeaderField {
     LOCK_COUNT,
     DEFERRED_COUNT,
     CONFLICT_COUNT,
+    /** The number of conflict records ever added, which is also the sequence of the last. */
     CONFLICTS_LOST,
     CONFLICTS_WON,
     /** The highest timestamp of a purged tombstone. Before cluster version 2, also the highest CAS. */
@@ -87,5 +88,7 @@ public enum HeaderField {
     /** The lowest difference between the running time and {@link #ELAPSED_CLOCK} in that period. */
     FLOOR_LIMIT_CURRENT_OFFSET,
     /** As {@link #FLOOR_LIMIT_CURRENT_OFFSET}, for the period before. */
-    FLOOR_LIMIT_PREVIOUS_OFFSET
+    FLOOR_LIMIT_PREVIOUS_OFFSET,
+    /** The sequence of the first conflict record that was added under cluster version 2, or 0. */
+    FIRST_INDEXED_CONFLICT
 }

@@ -4,8 +4,12 @@ package io.twinsite.partition.state;
 public enum Table {
     /** Conflict ID to conflict record. */
     CONFLICTS(0),
-    /** Detection time and conflict ID, without a value. */
+    /** Detection time and conflict ID to the record's sequence and winner ID; no value before cluster version 2. */
     CONFLICTS_BY_TIME(1),
+    /** Conflict sequence to conflict ID, from cluster version 2. */
+    CONFLICTS_BY_SEQUENCE(10),
+    /** The contents of conflict winners and their reference counts, from cluster version 2. */
+    CONFLICT_WINNERS(11),
     /** One record that lists the purged ranges of the conflict log. */
     PURGED_RANGES(2),
     /** Document key to the state of its lock and queue. */

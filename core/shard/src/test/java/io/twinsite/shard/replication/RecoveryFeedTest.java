@@ -6,6 +6,7 @@ import io.twinsite.model.Key;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.replication.PartitionHost.Backup;
 import java.time.Duration;
@@ -45,6 +46,21 @@ class RecoveryFeedTest {
         pair.waitUntilConverged();
 
         assertThat(readPage(cursor).changes()).extracting(Change::kind).containsExactly(Change.Kind.DELETE);
+    }
+
+    @Test
+    void reportsGapInConflictFeedAfterRestore() {
+        Backup backup = east.createBackup();
+        writeAndConverge("pallet", "1");
+        ChangeCursor cursor = east.getQueries().readConflictFeed(null, 1).nextCursor();
+
+        east.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        ConflictFeedPage page = east.getQueries().readConflictFeed(cursor, 1);
+        assertThat(page.items()).extracting(ConflictFeedPage.Item::gap).containsExactly(ConflictFeedPage.Gap.RECOVERY);
+        assertThat(east.getQueries().readConflictFeed(page.nextCursor(), 1).items())
+                .isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import java.util.List;
@@ -75,6 +76,7 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
         boolean hasWinner = conflict.winnerVersion().isNewerThan(conflict.loserVersion())
                 && history.getDocument(site, conflict.key()).findWriteIndex(conflict.winnerVersion()) > 0;
         Violation.checkThat(hasWinner, "P3: a record names no newer, stored winner", conflict);
+        checkWinnerContent(conflict);
         var write = history.findStreamedWrite(conflict.key(), conflict.loserVersion());
         if (conflict.loserVersion().site() == site) {
             Violation.checkThat(write == null, "P3: a write that lost to a lock holder was streamed", conflict);
@@ -101,5 +103,21 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
                                         == conflict.winnerVersion().timestamp()
                                 ? 1
                                 : 0);
+    }
+
+    private void checkWinnerContent(ConflictRecord conflict) {
+        var winner = history.findStreamedWrite(conflict.key(), conflict.winnerVersion());
+        if (winner == null) {
+            throw new Violation("P3: a record's winner was never streamed", conflict);
+        }
+        var expectedContent = winner.kind().isTombstone() ? WinnerContent.DELETED : WinnerContent.of(winner.content());
+        boolean isRecorded = conflict.winnerContent().state() != WinnerContent.State.NOT_RECORDED;
+        // ConflictFeeds checks that only the records from before cluster version 2 lack the content.
+        Violation.checkThat(
+                !isRecorded || conflict.winnerContent().equals(expectedContent),
+                "P3: a record lacks the winner's body",
+                conflict,
+                winner);
+        cluster.getScheduler().addCoverage("verdict.winner_body", isRecorded ? 1 : 0);
     }
 }

@@ -1,0 +1,212 @@
+package io.twinsite.partition.conflict;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.proposal.CommitListener;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.shard.AdmissionControl;
+import io.twinsite.partition.state.Table;
+import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.NotResidentException;
+import io.twinsite.storage.PendingLoads;
+import io.twinsite.storage.TableRecord;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the content of conflict winners from their documents. Records share a copy while the leader caches its ID, so
+ * adding a record reads no table.
+ */
+public final class WinnerStore {
+    private static final int LARGE_CONTENT_BYTES = 16 << 10;
+    private static final int MAX_CACHED_SMALL_COPIES = 128;
+    private static final int MAX_CACHED_LARGE_COPIES = 1024;
+
+    private final LeaderState state;
+    private final AdmissionControl admission;
+
+    // Separate caches keep the many small winners from evicting those that are expensive to copy again.
+    private final SequencedMap<Key, Copy> smallCopies = new LinkedHashMap<>();
+    private final SequencedMap<Key, Copy> largeCopies = new LinkedHashMap<>();
+
+    private record Copy(Version version, long winnerId, long referenceCount, boolean isLarge) {}
+
+    record Reference(WinnerContent.State state, long winnerId) {}
+
+    WinnerStore(LeaderState state) {
+        this.state = state;
+        this.admission = state.getContext().getAdmission();
+    }
+
+    /**
+     * Returns whether a loss to {@code current} can be recorded without waiting for the disk, a repair or memory.
+     * Otherwise the loser must join the document's queue, whose drain waits for all three.
+     */
+    public boolean canCopyNow(Key key, DocumentMetadata current) {
+        if (!isEnabled() || current.deleted() || findCopy(key, current.version()) != null) {
+            return true;
+        }
+        if (!admission.hasWinnerCapacity()) {
+            return false;
+        }
+        try {
+            var _ = state.getContext().getStorage().readResident(() -> state.getContent(key));
+            return true;
+        } catch (NotResidentException | DamagedDocumentException _) {
+            return false;
+        }
+    }
+
+    /** Returns whether a drain may apply another entry of {@code key}, which may copy the document. */
+    public boolean hasCapacityFor(Key key) {
+        return admission.hasWinnerCapacity()
+                || state.getCommitted().getStorage().getDocuments().estimateSizeBytes(key) < LARGE_CONTENT_BYTES;
+    }
+
+    /** Runs {@code write}. If it replaces a lock holder's {@code version}, keeps that content for later losers. */
+    public void runRetainingHolder(Key key, Version version, Runnable write) {
+        var before = state.getMetadata(key);
+        WinnerContent content =
+                isEnabled() && before != null && before.version().equals(version) ? readDocument(key, before) : null;
+        write.run();
+        if (content != null && isReplaced(key, version)) {
+            putContent(WinnerRows.encodeHolderKey(key, version), content);
+        }
+    }
+
+    /** Returns false while the content that {@link #runRetainingHolder} kept is being loaded. */
+    public boolean tryLoadHolder(Key key, Version version, PendingLoads loads) {
+        return !isReplaced(key, version)
+                || loads.tryRead(state.getContext().getStorage(), () -> readRetainedHolder(key, version)) != null;
+    }
+
+    /** Deletes the content that {@link #runRetainingHolder} kept. */
+    public void releaseHolder(Key key, Version version) {
+        if (isReplaced(key, version)) {
+            state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeHolderKey(key, version));
+        }
+    }
+
+    boolean isEnabled() {
+        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+    }
+
+    /** Stores or shares the content of {@code version} for the record with {@code sequence}. */
+    Reference addReference(Key key, Version version, long sequence) {
+        Copy copy = findCopy(key, version);
+        if (copy != null) {
+            putCount(copy.winnerId(), copy.referenceCount() + 1);
+            cacheCopy(key, new Copy(version, copy.winnerId(), copy.referenceCount() + 1, copy.isLarge()));
+            return new Reference(WinnerContent.State.PRESENT, copy.winnerId());
+        }
+        WinnerContent winner = readWinner(key, version);
+        if (winner.state() != WinnerContent.State.PRESENT) {
+            return new Reference(winner.state(), ConflictReferences.NO_WINNER_ID);
+        }
+        putContent(WinnerRows.encodeContentKey(sequence), winner);
+        cacheCopy(key, new Copy(version, sequence, 1, winner.content().getSizeBytes() >= LARGE_CONTENT_BYTES));
+        return new Reference(WinnerContent.State.PRESENT, sequence);
+    }
+
+    /** Returns the committed reference counts of {@code winnerIds} that have a row, with one load for all of them. */
+    Map<Long, byte[]> readCountRows(Stream<Long> winnerIds) {
+        return state
+                .getCommitted()
+                .getTable(Table.CONFLICT_WINNERS)
+                .getRecords(winnerIds.distinct().map(WinnerRows::encodeCountKey).toList(), Integer.MAX_VALUE)
+                .stream()
+                .collect(Collectors.toMap(row -> WinnerRows.decodeWinnerId(row.key()), TableRecord::value));
+    }
+
+    /** Deletes the content with its last reference. {@code countRows} is from {@link #readCountRows} in this turn. */
+    void removeReference(Key key, long winnerId, Map<Long, byte[]> countRows) {
+        evictCopy(key);
+        byte[] countKey = WinnerRows.encodeCountKey(winnerId);
+        byte[] countRow = state.isRecordPending(Table.CONFLICT_WINNERS, countKey)
+                ? state.getRecord(Table.CONFLICT_WINNERS, countKey)
+                : countRows.get(winnerId);
+        long referenceCount = WinnerRows.decodeCount(countRow);
+        if (referenceCount > 1) {
+            putCount(winnerId, referenceCount - 1);
+            return;
+        }
+        state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeContentKey(winnerId));
+        if (countRow != null) {
+            state.deleteRecord(Table.CONFLICT_WINNERS, countKey);
+        }
+    }
+
+    private boolean isReplaced(Key key, Version version) {
+        var current = state.getMetadata(key);
+        return isEnabled() && (current == null || !current.version().equals(version));
+    }
+
+    private WinnerContent readWinner(Key key, Version version) {
+        if (version.equals(Version.NONE)) {
+            return WinnerContent.DELETED;
+        }
+        var current = state.getMetadata(key);
+        return current != null && current.version().equals(version)
+                ? readDocument(key, current)
+                : readRetainedHolder(key, version);
+    }
+
+    private WinnerContent readRetainedHolder(Key key, Version version) {
+        return WinnerRows.decodeContent(
+                state.getRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeHolderKey(key, version)));
+    }
+
+    private WinnerContent readDocument(Key key, DocumentMetadata current) {
+        if (current.deleted()) {
+            return WinnerContent.DELETED;
+        }
+        if (current.changeSequence() == 0) {
+            // The placeholder for lost metadata has a version that does not identify the stored content.
+            return WinnerContent.UNAVAILABLE;
+        }
+        try {
+            return WinnerContent.of(state.getContent(key));
+        } catch (DamagedDocumentException _) {
+            return WinnerContent.UNAVAILABLE;
+        }
+    }
+
+    private void putContent(byte[] rowKey, WinnerContent content) {
+        byte[] value = WinnerRows.encodeContent(content);
+        int sizeBytes = value.length;
+        state.putRecord(Table.CONFLICT_WINNERS, rowKey, value);
+        admission.addPendingWinnerBytes(sizeBytes);
+        state.addCommitListener(CommitListener.ofEitherOutcome(() -> admission.addPendingWinnerBytes(-sizeBytes)));
+    }
+
+    private void putCount(long winnerId, long referenceCount) {
+        state.putRecord(
+                Table.CONFLICT_WINNERS, WinnerRows.encodeCountKey(winnerId), WinnerRows.encodeCount(referenceCount));
+    }
+
+    private @Nullable Copy findCopy(Key key, Version version) {
+        Copy copy = smallCopies.containsKey(key) ? smallCopies.get(key) : largeCopies.get(key);
+        return copy != null && copy.version().equals(version) ? copy : null;
+    }
+
+    private void cacheCopy(Key key, Copy copy) {
+        evictCopy(key);
+        var copies = copy.isLarge() ? largeCopies : smallCopies;
+        copies.put(key, copy);
+        if (copies.size() > (copy.isLarge() ? MAX_CACHED_LARGE_COPIES : MAX_CACHED_SMALL_COPIES)) {
+            copies.pollFirstEntry();
+        }
+    }
+
+    private void evictCopy(Key key) {
+        smallCopies.remove(key);
+        largeCopies.remove(key);
+    }
+}

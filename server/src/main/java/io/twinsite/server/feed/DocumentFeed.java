@@ -1,0 +1,88 @@
+package io.twinsite.server.feed;
+
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ChangePage;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.server.gateway.LeaderRouter.Policy;
+import io.twinsite.server.gateway.LeaderRouter.SiteResults;
+import io.twinsite.server.http.ApiException;
+import io.twinsite.server.http.LineStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The document changes that one request selects. */
+final class DocumentFeed implements Feed<ChangePage> {
+    private final FeedReader reader;
+    private final FeedRequest request;
+    private final ChangeEncoder encoder = new ChangeEncoder();
+
+    DocumentFeed(FeedReader reader, FeedRequest request) {
+        this.reader = reader;
+        this.request = request;
+    }
+
+    @Override
+    public SiteResults<FeedReader.Result> readPages(
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, Policy policy) {
+        return requireValidCursors(reader.readPages(partitions, cursors, policy));
+    }
+
+    @Override
+    public boolean isUnchanged(int partition, @Nullable ChangeCursor cursor) {
+        return reader.isUnchanged(partition, cursor);
+    }
+
+    // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
+    @Override
+    public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, ChangePage page) {
+        page.lostRecords().forEach(lost -> {
+            // Only the page's last line may advance the cursor.
+            boolean isLastLine = page.changes().isEmpty() && page.lostRecords().size() == 1;
+            ChangeCursor cursor = isLastLine ? page.nextCursor() : previousCursor;
+            encoder.writeLoss(stream.getGenerator(), partition, cursor, lost.key());
+            stream.endLine();
+        });
+        List<Change> changes = page.changes();
+        int lastIndex = changes.size() - 1;
+        while (lastIndex >= 0 && !isRequested(changes.get(lastIndex))) {
+            lastIndex--;
+        }
+        for (int index = 0; index <= lastIndex; index++) {
+            Change change = changes.get(index);
+            if (isRequested(change)) {
+                ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
+                encoder.writeChange(stream.getGenerator(), partition, cursor, change);
+                stream.endLine();
+            }
+        }
+    }
+
+    private boolean isRequested(Change change) {
+        return request.kinds().contains(change.kind());
+    }
+
+    // After the first poll the exception truncates the response, and the client's next request gets the problem.
+    private SiteResults<FeedReader.Result> requireValidCursors(SiteResults<FeedReader.Result> results) {
+        var expiredPartitions = new TreeSet<Integer>();
+        for (FeedReader.Result result : results.results()) {
+            result.pages().forEach((partition, page) -> {
+                if (page.historyReplaced()
+                        || (page.omitsDeletes() && request.kinds().contains(Change.Kind.DELETE))) {
+                    expiredPartitions.add(partition);
+                }
+            });
+        }
+        if (!expiredPartitions.isEmpty()) {
+            throw new ApiException(
+                    ProblemCode.CURSOR_EXPIRED,
+                    "a purge of tombstones or a recovery removed changes after the cursor; discard the copy of these"
+                            + " partitions and read them from the beginning: partitions=" + expiredPartitions,
+                    List.copyOf(expiredPartitions));
+        }
+        return results;
+    }
+}

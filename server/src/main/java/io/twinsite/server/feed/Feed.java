@@ -1,0 +1,26 @@
+package io.twinsite.server.feed;
+
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.FeedPage;
+import io.twinsite.server.gateway.LeaderRouter;
+import io.twinsite.server.http.LineStream;
+import java.util.Collection;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A per-partition sequence of pages that a {@link FeedSession} streams. */
+interface Feed<P extends FeedPage> {
+    /** One leader's answer to a poll. */
+    interface Result<P> extends LeaderRouter.PartialResult {
+        /** Returns only the pages that moved their cursor. */
+        Map<Integer, P> pages();
+    }
+
+    LeaderRouter.SiteResults<? extends Result<P>> readPages(
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, LeaderRouter.Policy policy);
+
+    /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
+    boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);
+
+    void writePage(LineStream stream, int partition, ChangeCursor previousCursor, P page);
+}
