@@ -44,8 +44,11 @@ def serve_connection(connection: socket.socket, peers: list[Node], descriptor: i
     with connection, ExitStack() as stack, suppress(ConnectionError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         is_leader = connection.recv(1) == LEADER
-        followers = [stack.enter_context(connect_to_node(peer, FOLLOWER)) for peer in peers if is_leader]
-        while True:
+        followers = []
+        for peer in peers if is_leader else []:
+            with suppress(ConnectionError):
+                followers.append(stack.enter_context(connect_to_node(peer, FOLLOWER)))
+        while followers or not is_leader:
             message = receive_message(connection)
             for follower in followers:
                 follower.sendall(message)
@@ -66,15 +69,29 @@ def serve_probes(listen_host: str, node: Node, peers: list[Node], log_file: Path
 
 
 def measure_floor(nodes: list[Node], end_time: float) -> list[float]:
-    """Returns the latencies in milliseconds of probes that each node leads in turn until the Unix time `end_time`."""
+    """Returns the latencies in milliseconds of probes that each node leads in turn until the Unix time `end_time`.
+
+    A stopped node is skipped until it returns.
+    """
     latencies_millis = []
+    connections: dict[Node, socket.socket] = {}
+    leaders = cycle(nodes)
     with ExitStack() as stack:
-        leaders = cycle([stack.enter_context(connect_to_node(node, LEADER)) for node in nodes])
         while time.time() < end_time:
-            leader, message, start_seconds = next(leaders), os.urandom(MESSAGE_BYTES), time.perf_counter()
-            leader.sendall(message)
-            receive_message(leader)
-            latency_seconds = time.perf_counter() - start_seconds
-            latencies_millis.append(round(latency_seconds * 1e3, 3))
-            time.sleep(max(0.0, 1 / PROBES_PER_SECOND - latency_seconds))
+            leader, start_seconds = next(leaders), time.perf_counter()
+            try:
+                if leader in connections:
+                    latencies_millis.append(time_probe(connections[leader]))
+                else:
+                    connections[leader] = stack.enter_context(connect_to_node(leader, LEADER))
+            except ConnectionError:
+                connections.pop(leader, None)
+            time.sleep(max(0.0, start_seconds + 1 / PROBES_PER_SECOND - time.perf_counter()))
     return latencies_millis
+
+
+def time_probe(leader: socket.socket) -> float:
+    message, start_seconds = os.urandom(MESSAGE_BYTES), time.perf_counter()
+    leader.sendall(message)
+    receive_message(leader)
+    return round((time.perf_counter() - start_seconds) * 1e3, 3)
