@@ -39,6 +39,7 @@ final class DegradationTrial {
     private final SimulatedNode node;
     private final @Nullable HealthReason expectedReason;
     private final Map<GroupId, Leadership> initialLeaderships;
+    private long periodEndNanos;
 
     /** {@code expectedReason} is null if {@code node} must be unaffected too. */
     DegradationTrial(
@@ -55,9 +56,11 @@ final class DegradationTrial {
 
     /** Call it when the fault has just started. {@code undoAction} ends the fault. */
     void checkReaction(Runnable undoAction) {
+        // A task that waits for disk space suspends this method, so only an event can end the fault.
+        cluster.getScheduler().scheduleAfter(FAULT_DURATION.toNanos(), undoAction);
+        periodEndNanos = cluster.getScheduler().getNowNanos();
         runWhileChecking(HANDOVER_TIMEOUT, () -> {});
         runWhileChecking(FAULT_DURATION.minus(HANDOVER_TIMEOUT), this::checkHandover);
-        undoAction.run();
         Duration recoveryTime =
                 expectedReason == HealthReason.DISK_FULL ? MIN_RECOVERY_TIME_OF_FULL_DISK : MIN_RECOVERY_TIME;
         runWhileChecking(recoveryTime, this::checkHandover);
@@ -70,8 +73,8 @@ final class DegradationTrial {
 
     private void runWhileChecking(Duration duration, Runnable check) {
         // A step overruns while a node waits for its disk, so the clock decides which steps the period covers.
-        long endNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
-        while (cluster.getScheduler().getNowNanos() < endNanos) {
+        periodEndNanos += duration.toNanos();
+        while (cluster.getScheduler().getNowNanos() < periodEndNanos) {
             check.run();
             timeAdvancer.accept(STEP);
             checkUnaffectedNodes();
