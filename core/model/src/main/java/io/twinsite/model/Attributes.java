@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class Attributes {
     public static final Attributes EMPTY = new Attributes(new byte[0]);
 
+    /** Stands for the unread local attributes that a write leaves unchanged. It cannot be queried, edited or written. */
+    public static final Attributes INHERITED = new Attributes(new byte[0]);
+
     private static final int NOT_FOUND = -1;
 
     /** The two length prefixes of a name and a value of up to 127 bytes each. */
@@ -43,13 +46,13 @@ public final class Attributes {
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeBytes(encoded);
+        writer.writeBytes(getEncoding());
     }
 
     /** Returns a mutable copy. */
     public SortedMap<String, String> toMap() {
         var jsonByName = new TreeMap<String, String>();
-        var reader = new ByteReader(encoded);
+        var reader = createReader(0);
         while (reader.hasRemaining()) {
             jsonByName.put(reader.readString(), reader.readString());
         }
@@ -93,13 +96,20 @@ public final class Attributes {
         return new Attributes(remainder);
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isInherited() {
+        return this == INHERITED;
+    }
+
     public int getSizeBytes() {
         return encoded.length;
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Attributes attributes && Arrays.equals(encoded, attributes.encoded);
+        return other instanceof Attributes attributes
+                && isInherited() == attributes.isInherited()
+                && Arrays.equals(encoded, attributes.encoded);
     }
 
     @Override
@@ -109,7 +119,7 @@ public final class Attributes {
 
     @Override
     public String toString() {
-        return toMap().toString();
+        return isInherited() ? "INHERITED" : toMap().toString();
     }
 
     private int findEntryOffset(String name) {
@@ -146,8 +156,15 @@ public final class Attributes {
         return reader.getPosition();
     }
 
+    private byte[] getEncoding() {
+        if (isInherited()) {
+            throw new IllegalStateException("inherited attributes must be read from storage before their use");
+        }
+        return encoded;
+    }
+
     private ByteReader createReader(int offset) {
-        return new ByteReader(encoded, offset, encoded.length - offset);
+        return new ByteReader(getEncoding(), offset, encoded.length - offset);
     }
 
     /** Returns the offset of the skipped string's first byte. */

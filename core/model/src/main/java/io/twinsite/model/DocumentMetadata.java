@@ -1,5 +1,7 @@
 package io.twinsite.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything stored for a document or tombstone except its content and its lock.
  *
@@ -8,7 +10,7 @@ package io.twinsite.model;
  * @param deleted whether the winning write is a delete
  * @param cas site-local compare-and-swap value; positive, and only increases
  * @param changeSequence site-local position of the document's latest change in the partition's change feed
- * @param localAttributes site-local attributes, such as {@code _import}
+ * @param localAttributes site-local attributes, such as {@code _import}; in a write, may be {@link Attributes#INHERITED}
  */
 public record DocumentMetadata(
         Version version,
@@ -21,18 +23,33 @@ public record DocumentMetadata(
     public static final DocumentMetadata ABSENT =
             new DocumentMetadata(Version.NONE, VersionVector.EMPTY, true, 0, 0, Attributes.EMPTY);
 
+    // The values of the state byte. The last needs cluster version 2.
+    static final int LIVE = 0;
+    static final int DELETED = 1;
+    static final int LIVE_WITH_INHERITED_ATTRIBUTES = 2;
+
+    public DocumentMetadata {
+        if (deleted && localAttributes.isInherited()) {
+            throw new IllegalArgumentException("a tombstone cannot inherit attributes: version=" + version);
+        }
+    }
+
     // The version's timestamp usually equals its vector entry and the CAS, so both differences take one byte.
     public static DocumentMetadata readFrom(ByteReader reader) {
         var vector = VersionVector.readFrom(reader);
         var site = Site.fromId(reader.readByte());
         long timestamp = vector.getEntry(site) + reader.readVarLong();
+        int state = readState(reader);
+        long cas = timestamp + reader.readVarLong();
+        long changeSequence = reader.readVarLong();
+        var attributes = Attributes.readFrom(reader);
         return new DocumentMetadata(
                 new Version(timestamp, site),
                 vector,
-                reader.readBoolean(),
-                timestamp + reader.readVarLong(),
-                reader.readVarLong(),
-                Attributes.readFrom(reader));
+                state == DELETED,
+                cas,
+                changeSequence,
+                state == LIVE_WITH_INHERITED_ATTRIBUTES ? Attributes.INHERITED : attributes);
     }
 
     /** Advances {@code reader} as {@link #readFrom} does, without copying the attributes. */
@@ -40,7 +57,7 @@ public record DocumentMetadata(
         VersionVector.readFrom(reader);
         Site.fromId(reader.readByte());
         reader.readVarLong();
-        reader.readBoolean();
+        readState(reader);
         reader.readVarLong();
         reader.readVarLong();
         reader.skipBytes(reader.readVarInt());
@@ -50,9 +67,30 @@ public record DocumentMetadata(
         vector.writeTo(writer);
         writer.writeByte(version.site().getId());
         writer.writeVarLong(version.timestamp() - vector.getEntry(version.site()));
-        writer.writeBoolean(deleted);
+        writer.writeByte(inheritsAttributes() ? LIVE_WITH_INHERITED_ATTRIBUTES : deleted ? DELETED : LIVE);
         writer.writeVarLong(cas - version.timestamp());
         writer.writeVarLong(changeSequence);
-        localAttributes.writeTo(writer);
+        (inheritsAttributes() ? Attributes.EMPTY : localAttributes).writeTo(writer);
+    }
+
+    public boolean inheritsAttributes() {
+        return localAttributes.isInherited();
+    }
+
+    public DocumentMetadata withLocalAttributes(Attributes attributes) {
+        return new DocumentMetadata(version, vector, deleted, cas, changeSequence, attributes);
+    }
+
+    /** Returns a copy with the local attributes of {@code previous}, which is null if the key was absent. */
+    public DocumentMetadata withAttributesOf(@Nullable DocumentMetadata previous) {
+        return withLocalAttributes(previous == null ? Attributes.EMPTY : previous.localAttributes);
+    }
+
+    static int readState(ByteReader reader) {
+        int state = reader.readByte();
+        if (state > LIVE_WITH_INHERITED_ATTRIBUTES) {
+            throw new MalformedDataException("unknown document state: state=" + state);
+        }
+        return state;
     }
 }

@@ -16,6 +16,7 @@ public final class EncodedDocument {
 
     private int startOffset;
     private int metadataOffset;
+    private int localAttributesOffset;
     private int contentOffset;
     private int bodyPrefixOffset;
     private int bodyOffset;
@@ -25,7 +26,9 @@ public final class EncodedDocument {
 
     private Site site = Site.EAST;
     private long timestamp;
-    private boolean isDeleted;
+    private long eastTimestamp;
+    private long westTimestamp;
+    private int state;
     private long cas;
     private long changeSequence;
 
@@ -44,18 +47,24 @@ public final class EncodedDocument {
 
     /** Views the key and the {@link DocumentMetadata} at the position of {@code reader}. The view has no content. */
     public void wrapMetadata(ByteReader reader) {
+        int keyOffset = reader.getPosition();
+        wrapMetadata(Key.readFrom(reader), keyOffset, reader);
+    }
+
+    /** Like {@link #wrapMetadata(ByteReader)}, with {@code reader} just past {@code decodedKey}, which starts at {@code keyOffset}. */
+    public void wrapMetadata(Key decodedKey, int keyOffset, ByteReader reader) {
         buffer = reader.getBuffer();
-        startOffset = reader.getPosition();
-        key = Key.readFrom(reader);
+        startOffset = keyOffset;
+        key = decodedKey;
         metadataOffset = reader.getPosition();
-        long east = reader.readLong();
-        long west = reader.readLong();
+        eastTimestamp = reader.readLong();
+        westTimestamp = reader.readLong();
         site = Site.fromId(reader.readByte());
-        timestamp = (site == Site.EAST ? east : west) + reader.readVarLong();
-        isDeleted = reader.readBoolean();
+        timestamp = getVectorEntry(site) + reader.readVarLong();
+        state = DocumentMetadata.readState(reader);
         cas = timestamp + reader.readVarLong();
         changeSequence = reader.readVarLong();
-        reader.skipBytes(reader.readVarInt());
+        localAttributesOffset = reader.skipBytes(reader.readVarInt());
         contentOffset = reader.getPosition();
         bodyOffset = contentOffset;
         bodyBytes = 0;
@@ -98,7 +107,24 @@ public final class EncodedDocument {
     }
 
     public boolean isDeleted() {
-        return isDeleted;
+        return state == DocumentMetadata.DELETED;
+    }
+
+    public boolean inheritsAttributes() {
+        return state == DocumentMetadata.LIVE_WITH_INHERITED_ATTRIBUTES;
+    }
+
+    public long getVectorEntry(Site entrySite) {
+        return entrySite == Site.EAST ? eastTimestamp : westTimestamp;
+    }
+
+    /** Returns the offset of the local attributes' length-prefixed names and values in {@link #getBuffer}. */
+    public int getLocalAttributesOffset() {
+        return localAttributesOffset;
+    }
+
+    public int getLocalAttributeBytes() {
+        return contentOffset - localAttributesOffset;
     }
 
     public byte[] getBuffer() {

@@ -67,6 +67,12 @@ public final class Partition implements StateMachine {
         return leader != null && leader.getLocks().isReleaseByHolder(request);
     }
 
+    /** Returns whether {@link #submit} would now read a record. Requires {@link #isAcceptingRequests}. */
+    public boolean needsRead(Request request) {
+        return !(request instanceof Request.Write write)
+                || requireLeader().getLocks().needsRead(write);
+    }
+
     /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */
     public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
         if (isServing()) {

@@ -60,6 +60,7 @@ final class RequestExecutor implements AdmissionController.Host {
         Partition partition = findPartition(request.key());
         return partition != null
                 && partition.isAcceptingRequests()
+                && partition.needsRead(request)
                 && getDocuments(request.key()).prefetchDocument(request.key(), mayReadContent(request), onLoaded);
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.storage;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -11,8 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's documents and tombstones. */
 public interface DocumentTable {
+    /** The largest body of a document that is put with {@link Attributes#INHERITED}. */
+    int MAX_INHERITING_BODY_BYTES = 1 << 20;
+
     @Nullable
     DocumentMetadata getMetadata(Key key);
+
+    /**
+     * Returns the metadata of {@code key} without reading a record, or null if it is absent or not cached. The change
+     * sequence may be 0, and the local attributes {@link Attributes#INHERITED}. Only hashes may have identified the key.
+     */
+    default @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        return null;
+    }
+
+    /** Returns true only if {@code key} has no local attribute other than {@code name}. Reads no record. */
+    default boolean isOnlyLocalAttribute(Key key, String name) {
+        return false;
+    }
 
     @Nullable
     Document getDocument(Key key);
@@ -24,6 +41,7 @@ public interface DocumentTable {
     /** Returns at least the stored size of the body and the user attributes of {@code key}, or 0 if it is absent. */
     int estimateSizeBytes(Key key);
 
+    /** With {@link Attributes#INHERITED}, keeps the local attributes, which are empty if the key was absent. */
     void putDocument(Document document);
 
     /** Replaces the metadata of {@code key} and keeps its content, which is empty if the key was absent. */
@@ -76,7 +94,8 @@ public interface DocumentTable {
                         document.metadata().hashCode(),
                         document.key(),
                         document.metadata(),
-                        document.content()))
+                        document.content(),
+                        null))
                 .toList();
     }
 

@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
  * The parts of one replica's document that are intact. A damaged part is null.
  *
  * @param fingerprint the {@link DocumentTable#computeFingerprint} of the key, which the index keeps
- * @param recordId changes with every write to the document
+ * @param recordId changes with every write to the document; with {@code partialMetadata}, to its local attributes
+ * @param partialMetadata the rest of the metadata if only its inherited attributes are damaged, and otherwise null
  */
 public record StoredDocument(
         long fingerprint,
         long recordId,
         @Nullable Key key,
         @Nullable DocumentMetadata metadata,
-        @Nullable Content content) {
+        @Nullable Content content,
+        @Nullable DocumentMetadata partialMetadata) {
     public boolean isDamaged() {
         return metadata == null || content == null;
     }

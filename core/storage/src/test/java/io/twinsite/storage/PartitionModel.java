@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The expected contents of one partition. Applies random log entries to both itself and a storage. */
 public final class PartitionModel {
@@ -97,7 +98,7 @@ public final class PartitionModel {
         storage.setHeaderEncoder(this::encodeHeader);
         for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
             var key = Key.of("pallet-" + random.nextInt(KEY_COUNT));
-            Document document = createDocument(key, random.nextLong(1, Long.MAX_VALUE), random.nextInt(400));
+            Document document = createDocument(key, createTimestamp(random), random.nextInt(400));
             changeDocument(storage.getDocuments(), random, document);
             changeMutationLog(storage.getMutationLog(), random, document);
             changeRecord(storage.getTable(TABLE_ID), random);
@@ -130,6 +131,11 @@ public final class PartitionModel {
                 .isEqualTo(List.copyOf(records.entrySet()));
     }
 
+    /** Half of the results have a counter below 256, which the index can cache. */
+    private static long createTimestamp(RandomGenerator random) {
+        return random.nextLong(1, Long.MAX_VALUE) & ~0xFE00L;
+    }
+
     private byte[] encodeHeader() {
         return appliedIndex == 0
                 ? new byte[0]
@@ -148,6 +154,7 @@ public final class PartitionModel {
                     .isGreaterThanOrEqualTo(previous.content().getSizeBytes());
         }
         assertThat(table.getMetadata(key)).isEqualTo(previous == null ? null : previous.metadata());
+        assertCacheIsExact(table, key, previous);
         switch (random.nextInt(6)) {
             case 0 -> {
                 table.removeDocument(key);
@@ -162,14 +169,47 @@ public final class PartitionModel {
                 Content content = previous == null ? Content.EMPTY : previous.content();
                 documents.put(key, new Document(key, document.metadata(), content));
             }
+            case 3 -> {
+                putDocument(table, inheritAttributes(document));
+                var metadata = document.metadata().withAttributesOf(previous == null ? null : previous.metadata());
+                documents.put(key, new Document(key, metadata, document.content()));
+            }
             default -> {
-                if (isAppliedAsBytes(document)) {
-                    table.putEncoded(encodeDocument(document, true));
-                } else {
-                    table.putDocument(document);
-                }
+                putDocument(table, document);
                 documents.put(key, document);
             }
+        }
+    }
+
+    public static Document inheritAttributes(Document document) {
+        return new Document(
+                document.key(), document.metadata().withLocalAttributes(Attributes.INHERITED), document.content());
+    }
+
+    private static void putDocument(DocumentTable table, Document document) {
+        if (isAppliedAsBytes(document)) {
+            table.putEncoded(encodeDocument(document, true));
+        } else {
+            table.putDocument(document);
+        }
+    }
+
+    /** Checks whatever {@code table} answers about {@code key} without a read. */
+    public static void assertCacheIsExact(DocumentTable table, Key key, @Nullable Document expected) {
+        DocumentMetadata metadata = expected == null ? DocumentMetadata.ABSENT : expected.metadata();
+        DocumentMetadata cached = table.findCachedMetadata(key);
+        if (cached != null) {
+            assertThat(cached)
+                    .isEqualTo(new DocumentMetadata(
+                            metadata.version(),
+                            metadata.vector(),
+                            metadata.deleted(),
+                            metadata.cas(),
+                            cached.changeSequence(),
+                            cached.inheritsAttributes() ? Attributes.INHERITED : metadata.localAttributes()));
+        }
+        if (table.isOnlyLocalAttribute(key, "_import")) {
+            assertThat(metadata.localAttributes().withoutAttribute("_import")).isEqualTo(Attributes.EMPTY);
         }
     }
 

@@ -5,7 +5,9 @@ import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ConflictFilter;
@@ -13,6 +15,7 @@ import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.shard.StoreSettings;
@@ -26,6 +29,7 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,6 +44,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Runs each kind of bulk work with empty page caches. A test fails with the stack of any read that blocks a shard. */
 class ColdReadTest {
     private static final int DOCUMENT_COUNT = 400;
+    /** Leaves too little garbage for a compaction, whose reads would count too. */
+    private static final int IMPORT_COUNT = 24;
+
     private static final Duration TOMBSTONE_RETENTION = Duration.ofSeconds(60);
     private static final int CHANGE_FEED_BYTES = 1 << 10;
 
@@ -69,6 +76,27 @@ class ColdReadTest {
 
         waitUntilTotal(EAST, PartitionStatus::checkpoint, sumStatuses(WEST, PartitionStatus::lastSequence));
         waitUntilTotal(WEST, PartitionStatus::conflictCount, DOCUMENT_COUNT);
+    }
+
+    @Test
+    void readsNothingForUpsertItsReplicationAndBothImports() {
+        IntStream.range(0, IMPORT_COUNT).forEach(index -> scenario.putDocument(WEST, index));
+        importDocuments("1");
+        evictAllDocuments();
+        long readCount = countBackgroundReads();
+
+        IntStream.range(0, IMPORT_COUNT).forEach(index -> executeWrite(EAST, scenario.createPut(index)));
+        waitForReplication();
+        assertThat(countBackgroundReads()).isEqualTo(readCount);
+        assertThat(takeBlockingReads()).isEmpty();
+
+        importDocuments("2");
+        readCount = countBackgroundReads();
+        var found = (Response.Found) scenario.getDocument(WEST, 0);
+        assertThat(countBackgroundReads()).isGreaterThan(readCount);
+        assertThat(found.document().metadata().version().site()).isEqualTo(EAST);
+        assertThat(found.document().metadata().localAttributes().findJson("_import"))
+                .isEqualTo("2");
     }
 
     @Test
@@ -215,6 +243,55 @@ class ColdReadTest {
             return result.get() != null;
         });
         return result.get();
+    }
+
+    /** Imports each document at both sites with empty page caches, and checks that this reads nothing. */
+    private void importDocuments(String json) {
+        waitForReplication();
+        var casByKey = new HashMap<Key, Long>();
+        listLeaders(EAST)
+                .flatMap(leader -> leader.listDocuments().stream())
+                .forEach(document ->
+                        casByKey.put(document.key(), document.metadata().cas()));
+        var _ = takeBlockingReads();
+        evictAllDocuments();
+        long readCount = countBackgroundReads();
+
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", json)), null);
+        for (Site site : Site.values()) {
+            IntStream.range(0, IMPORT_COUNT)
+                    .mapToObj(ScenarioCluster::createKey)
+                    .forEach(key ->
+                            executeWrite(site, new Request.Write(key, edit, Condition.ofCas(casByKey.get(key)))));
+        }
+
+        assertThat(countBackgroundReads()).isEqualTo(readCount);
+        assertThat(takeBlockingReads()).isEmpty();
+    }
+
+    private void executeWrite(Site site, Request request) {
+        assertThat(scenario.executeRequest(site, request)).isInstanceOf(Response.Written.class);
+    }
+
+    /** Seals the open segments with other documents first. */
+    private void evictAllDocuments() {
+        int firstIndex = (int) sumStatuses(EAST, PartitionStatus::documentCount);
+        IntStream.range(firstIndex, firstIndex + 32).forEach(index -> scenario.putDocument(EAST, index));
+        evictPages();
+    }
+
+    // The test for quiescence would read every document.
+    private void waitForReplication() {
+        for (Site site : Site.values()) {
+            waitUntilTotal(
+                    site, PartitionStatus::checkpoint, sumStatuses(site.getPeer(), PartitionStatus::lastSequence));
+        }
+    }
+
+    private long countBackgroundReads() {
+        return listEnvironments()
+                .mapToLong(environment -> environment.getBackgroundReads().getCount())
+                .sum();
     }
 
     private void createConflicts() {

@@ -169,6 +169,8 @@ class RecordRepairTest {
         var silentNode = listReplicas().getLast().node();
         silentNode.getProcess().setPaused(true);
         flipBits(eastNodes.stream().filter(node -> node != silentNode).toList(), KEY_TEXT);
+        // Until a read finds the damage, a put takes the exact version state from the index.
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
         var write = new Request.Write(KEY, new Update.Put(0, new byte[1]), Condition.NONE);
 
         assertThat(hasError(scenario.executeRequest(EAST, write), ErrorCode.DATA_LOST))
@@ -352,6 +354,35 @@ class RecordRepairTest {
 
         assertThat(readBody(EAST)).isEqualTo(NEW_BODY);
         assertThat(getLeader().listConflicts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsWriteThatInheritsDamagedAttributes(boolean hasIntactCopy) {
+        String json = "\"the import of dock 7\"";
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", json)), null);
+        scenario.executeRequest(EAST, new Request.Write(KEY, edit, Condition.EXISTS));
+        restartEast();
+        scenario.cutLink();
+        flipBits(
+                listReplicas().stream()
+                        .limit(hasIntactCopy ? 2 : 3)
+                        .map(Replica::node)
+                        .toList(),
+                json);
+
+        putDocument(EAST, NEW_BODY);
+        assertThat(getLeader().hasIntactDocuments()).isFalse();
+        scenario.waitUntil(() -> listReplicas().stream().allMatch(Replica::hasIntactDocuments));
+
+        assertThat(readBody(EAST)).isEqualTo(NEW_BODY);
+        assertThat(listReplicas())
+                .map(replica -> replica.listDocuments()
+                        .getFirst()
+                        .metadata()
+                        .localAttributes()
+                        .findJson("_import"))
+                .containsOnly(hasIntactCopy ? json : null);
     }
 
     @Test

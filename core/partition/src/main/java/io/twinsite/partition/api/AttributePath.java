@@ -34,7 +34,8 @@ public final class AttributePath {
         return names;
     }
 
-    private static boolean isPlainName(String path) {
+    /** Returns whether {@code path} is an attribute name without quotes or fields. */
+    public static boolean isPlainName(String path) {
         return !path.isEmpty() && path.indexOf('.') < 0 && path.indexOf(QUOTE) < 0 && path.indexOf('[') < 0;
     }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns decided writes into effects, and maintains the vector, the CAS, the change sequence and the document counts.
  *
- * <p>Each {@code current} parameter is the result of {@link #getMetadata} for the same key.
+ * <p>Each {@code current} parameter is the result of {@link #getMetadata} for the same key. A put and an
+ * import also accept that of {@link #findCachedMetadata}.
  */
 public final class DocumentWriter {
 
@@ -37,6 +38,22 @@ public final class DocumentWriter {
     public DocumentMetadata getMetadata(Key key) {
         var metadata = state.getMetadata(key);
         return metadata == null ? DocumentMetadata.ABSENT : metadata;
+    }
+
+    /**
+     * Returns the newest metadata of a live document as {@link DocumentTable#findCachedMetadata} does, or null. It may
+     * only let a write succeed: a refusal, a duplicate or a loss needs {@link #getMetadata}, which compares the key.
+     */
+    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        var metadata = state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
+                ? state.findCachedMetadata(key)
+                : null;
+        return metadata == null || metadata.deleted() ? null : metadata;
+    }
+
+    /** Requires that the newest metadata of {@code key} inherits its attributes. */
+    boolean isOnlyLocalAttribute(Key key, String name) {
+        return getCommittedDocuments().isOnlyLocalAttribute(key, name);
     }
 
     /** Returns true only if the body and the user attributes take at most {@code maxBytes}. Reads no record. */

@@ -7,6 +7,8 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.AttributePath;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
@@ -17,6 +19,7 @@ import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.dictionary.BodyEncoder;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.storage.DocumentTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,6 +31,9 @@ public final class LocalWriter {
 
     private static final Content EMPTY_OBJECT =
             Content.ofRaw(Content.JSON_FLAGS, "{}".getBytes(StandardCharsets.UTF_8));
+
+    /** A longer value may exceed the attribute limit together with the user attributes, which takes a read to decide. */
+    private static final int MAX_UNCHECKED_JSON_LENGTH = Limits.MAX_ATTRIBUTE_BYTES / 4;
 
     private final LeaderState state;
     private final DocumentWriter documents;
@@ -54,9 +60,15 @@ public final class LocalWriter {
         this.isLost = isLost;
     }
 
+    /** Returns whether {@link #applyWrite} would now read a record. {@code write} need not be valid. */
+    public boolean needsRead(Request.Write write) {
+        return findSufficientMetadata(write) == null;
+    }
+
     public Response applyWrite(Request.Write write, long arrivalTimestamp) {
         var key = write.key();
-        var current = documents.getMetadata(key);
+        var cached = findSufficientMetadata(write);
+        var current = cached != null ? cached : documents.getMetadata(key);
         var failure = checkCondition(key, write.condition(), current);
         if (failure != null) {
             return failure;
@@ -110,6 +122,42 @@ public final class LocalWriter {
                 yield condition.cas() == current.cas() ? null : Failures.ofStaleCas(condition.cas());
             }
         };
+    }
+
+    /** Returns cached metadata with which {@code write} has the same result as with the stored metadata, or null. */
+    private @Nullable DocumentMetadata findSufficientMetadata(Request.Write write) {
+        var condition = write.condition();
+        boolean hasCas = condition.kind() == Condition.Kind.CAS;
+        String replacedName = hasCas ? findReplacedAttribute(write.update()) : null;
+        boolean isPut = write.update() instanceof Update.Put put
+                && put.body().length <= DocumentTable.MAX_INHERITING_BODY_BYTES
+                && (hasCas || condition.kind() == Condition.Kind.NONE);
+        var cached = isPut || replacedName != null ? documents.findCachedMetadata(write.key()) : null;
+        if (cached == null || (hasCas && condition.cas() != cached.cas())) {
+            return null;
+        }
+        if (replacedName == null || !cached.inheritsAttributes()) {
+            return cached;
+        }
+        return documents.isOnlyLocalAttribute(write.key(), replacedName)
+                ? cached.withLocalAttributes(Attributes.EMPTY)
+                : null;
+    }
+
+    /** Returns the name of the local attribute that {@code update} sets as a whole, or null if it does anything else. */
+    private static @Nullable String findReplacedAttribute(Update update) {
+        if (!(update instanceof Update.Edit edit)
+                || edit.body() != null
+                || edit.edits().size() != 1) {
+            return null;
+        }
+        var only = edit.edits().getFirst();
+        return only.operation() == AttributeEdit.Operation.UPSERT
+                        && AttributePath.isPlainName(only.path())
+                        && Attributes.isLocalName(only.path())
+                        && only.json().length() <= MAX_UNCHECKED_JSON_LENGTH
+                ? only.path()
+                : null;
     }
 
     /** Returns the content of a put, or null for a delete. */

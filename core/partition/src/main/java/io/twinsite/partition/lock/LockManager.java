@@ -82,6 +82,11 @@ public final class LockManager {
         };
     }
 
+    /** Returns whether {@link #submitWrite} would now read a record. */
+    public boolean needsRead(Request.Write write) {
+        return isBlocked(write.key()) || services.localWriter().needsRead(write);
+    }
+
     public void submitWrite(Request.Write write, Consumer<Response> callback) {
         var lock = findLock(write.key());
         if (write.condition().hasLockToken()) {

@@ -105,6 +105,11 @@ public final class LeaderState {
         return overlay.getMetadata(key);
     }
 
+    /** Returns the newest metadata as {@link io.twinsite.storage.DocumentTable#findCachedMetadata} does. */
+    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        return overlay.findCachedMetadata(key);
+    }
+
     public BodyDecoder getBodyDecoder() {
         return committed.getBodyDecoder();
     }

@@ -45,7 +45,20 @@ final class Overlay {
     @Nullable
     DocumentMetadata getMetadata(Key key) {
         var pending = documents.get(key);
-        return pending != null ? pending.metadata() : storage.getDocuments().getMetadata(key);
+        if (pending == null) {
+            return storage.getDocuments().getMetadata(key);
+        }
+        // Invariant: a write inherits only committed attributes, because findCachedMetadata returns pending ones.
+        var metadata = pending.metadata();
+        return metadata != null && metadata.inheritsAttributes()
+                ? metadata.withAttributesOf(storage.getDocuments().getMetadata(key))
+                : metadata;
+    }
+
+    @Nullable
+    DocumentMetadata findCachedMetadata(Key key) {
+        var pending = documents.get(key);
+        return pending != null ? pending.metadata() : storage.getDocuments().findCachedMetadata(key);
     }
 
     Content getContent(Key key) {

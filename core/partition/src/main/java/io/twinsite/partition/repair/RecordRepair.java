@@ -1,5 +1,6 @@
 package io.twinsite.partition.repair;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A version identifies its content at both sites. Damaged metadata has no version, so the log identifies it: every
  * entry that changes a document replaces its record, so a record that was current at two applied indexes equals that of
- * any replica of the same history at an index between them.
+ * any replica of the same history at an index between them. The same holds for the local attributes in a record
+ * from which later writes inherit them.
  */
 public final class RecordRepair implements LostDocuments.Loss {
     private static final int BACKLOG_BYTES_PER_ROUND = 1 << 20;
@@ -87,6 +89,21 @@ public final class RecordRepair implements LostDocuments.Loss {
 
     public boolean isLost() {
         return isLost;
+    }
+
+    /**
+     * Keeps an intact write whose inherited attributes no replica has, and returns whether it did. That write would have
+     * dropped them too, had it read them. Requires that every other replica of this site answered the last round.
+     */
+    public boolean tryDropLostAttributes() {
+        inspectPosition();
+        DocumentMetadata partial = damaged == null ? null : damaged.partialMetadata();
+        if (partial == null || key == null || wasMetadataOffered) {
+            return false;
+        }
+        documents.putMetadata(key, partial.withLocalAttributes(Attributes.EMPTY));
+        markStored();
+        return true;
     }
 
     /**
@@ -188,7 +205,8 @@ public final class RecordRepair implements LostDocuments.Loss {
     private void storeMetadata(StoredDocument target, MetadataCopy copy) {
         DocumentMetadata metadata = key == null ? null : copy.metadataByKey().get(key);
         if (target.metadata() == null && key != null && metadata != null) {
-            documents.putMetadata(key, metadata);
+            DocumentMetadata partial = target.partialMetadata();
+            documents.putMetadata(key, partial == null ? metadata : partial.withAttributesOf(metadata));
             markStored();
         }
     }

@@ -1,5 +1,6 @@
 package io.twinsite.partition.replication;
 
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Resolution;
@@ -21,7 +22,9 @@ import io.twinsite.partition.recovery.StaleReadGuard;
 import io.twinsite.partition.repair.DamageGuard;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.storage.DocumentTable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations through which the replicator commits the other site's mutations (rules 3 and 4).
@@ -121,16 +124,25 @@ public final class InboundStream {
         return state.getValue(HeaderField.CHECKPOINT);
     }
 
-    public boolean prefetchMetadata(Key key, Runnable onLoaded) {
+    public boolean prefetchMetadata(Mutation mutation, Runnable onLoaded) {
+        var key = mutation.key();
+        var cached = findCachedMetadata(key);
+        var resolution = cached == null
+                ? null
+                : Resolution.resolveWrite(mutation.version(), mutation.vector(), cached.version(), cached.vector());
+        if (resolution != null && !needsRead(mutation, resolution)) {
+            return false;
+        }
         return state.getCommitted()
                 .getStorage()
                 .getDocuments()
-                .prefetchDocument(key, /* includesContent= */ merge.isMerging(), onLoaded);
+                .prefetchDocument(
+                        key, /* includesContent= */ merge.isMerging() || resolution == Resolution.LOST, onLoaded);
     }
 
     public Metadata readMetadata(Key key) {
         state.getContext().countEvent(StoreCounter.METADATA_READS);
-        var current = locks.isBlocked(key) ? null : damageGuard.findResolvableMetadata(key);
+        var current = locks.isBlocked(key) ? null : findMetadata(key, /* needsRead= */ false);
         return current == null ? Metadata.LOCKED : new Metadata(current.version(), current.vector(), current.cas());
     }
 
@@ -142,8 +154,8 @@ public final class InboundStream {
         if (isReplayed(mutation)) {
             return true;
         }
-        var current = documents.getMetadata(mutation.key());
-        if (current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
+        var current = findMetadata(mutation.key(), needsRead(mutation, resolution));
+        if (current == null || current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
             return false;
         }
@@ -191,6 +203,22 @@ public final class InboundStream {
         var current = locks.isBlocked(entry.key()) ? null : damageGuard.findResolvableMetadata(entry.key());
         return current == null
                 || (entry.kind().isDisplaced() && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
+    }
+
+    /** Returns null for a damaged document. */
+    private @Nullable DocumentMetadata findMetadata(Key key, boolean needsRead) {
+        var cached = needsRead ? null : findCachedMetadata(key);
+        return cached != null ? cached : damageGuard.findResolvableMetadata(key);
+    }
+
+    private @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        return merge.isMerging() ? null : documents.findCachedMetadata(key);
+    }
+
+    private static boolean needsRead(Mutation mutation, Resolution resolution) {
+        return !(mutation.kind() == Mutation.Kind.PUT || mutation.kind().isBodyOmitted())
+                || !(resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON)
+                || mutation.content().body().length > DocumentTable.MAX_INHERITING_BODY_BYTES;
     }
 
     private void acceptOffer(StreamOffer offer) {

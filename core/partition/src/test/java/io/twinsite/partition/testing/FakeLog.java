@@ -51,6 +51,10 @@ public final class FakeLog implements ReplicatedLog {
         this.isTransferring = isTransferring;
     }
 
+    public byte[] getLastEntry() {
+        return entries.getLast();
+    }
+
     public int getEntryCount() {
         return entries.size();
     }

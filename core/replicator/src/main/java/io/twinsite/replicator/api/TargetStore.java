@@ -40,11 +40,11 @@ public interface TargetStore {
     boolean isNearOverload();
 
     /**
-     * Starts loading what {@link #readMetadata} needs, unless it is in memory.
+     * Starts loading what the resolution of {@code mutation} needs, unless it is in memory.
      *
      * @param onLoaded runs once, on any thread, if and only if the result is true
      */
-    default boolean prefetchMetadata(Key key, Runnable onLoaded) {
+    default boolean prefetchMetadata(Mutation mutation, Runnable onLoaded) {
         return false;
     }
 

@@ -65,7 +65,7 @@ public final class Receiver {
             if (message instanceof Message.Batch batch && targets[batch.partition()] != null) {
                 TargetStore target = targets[batch.partition()];
                 for (Mutation mutation : batch.mutations()) {
-                    loadCount += target.prefetchMetadata(mutation.key(), onLoaded) ? 1 : 0;
+                    loadCount += target.prefetchMetadata(mutation, onLoaded) ? 1 : 0;
                 }
             }
         }

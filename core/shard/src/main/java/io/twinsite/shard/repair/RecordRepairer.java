@@ -28,9 +28,13 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Repairs one shard's damaged document records with copies from other nodes, and supplies copies to them. */
 public final class RecordRepairer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordRepairer.class);
+
     /** Limits the bodies in flight. A record for which a request waits is searched regardless. */
     private static final int MAX_RUNNING_ROUNDS = 4;
     /** Further damage stays on disk, where the scrub finds it again. */
@@ -247,7 +251,16 @@ public final class RecordRepairer {
         }
         runningSearches.remove(search);
         pausedSearches.add(search);
-        if (search.isOverdue(nowNanos)) {
+        if (!search.isOverdue(nowNanos)) {
+            return;
+        }
+        if (haveAllReplicasAnswered(search) && search.repair.tryDropLostAttributes()) {
+            LOGGER.warn(
+                    "no replica has an intact copy of a document's local attributes, so they are dropped: partition={}, key={}",
+                    search.partition,
+                    search.repair.getKey());
+            var _ = refreshDamage(search);
+        } else {
             search.repair.markLost(haveAllReplicasAnswered(search));
         }
     }

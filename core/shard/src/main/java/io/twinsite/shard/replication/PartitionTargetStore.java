@@ -60,8 +60,8 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public boolean prefetchMetadata(Key key, Runnable onLoaded) {
-        return stream.prefetchMetadata(key, onLoaded);
+    public boolean prefetchMetadata(Mutation mutation, Runnable onLoaded) {
+        return stream.prefetchMetadata(mutation, onLoaded);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
@@ -39,6 +40,23 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
         return value == null ? null : DocumentMetadata.readFrom(new ByteReader(value));
     }
 
+    /** Returns as little as the contract allows, so that tests notice a caller that relies on more. */
+    @Override
+    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        DocumentMetadata metadata = getMetadata(key);
+        return metadata == null || metadata.deleted()
+                ? null
+                : new DocumentMetadata(
+                        metadata.version(), metadata.vector(), false, metadata.cas(), 0, Attributes.INHERITED);
+    }
+
+    @Override
+    public boolean isOnlyLocalAttribute(Key key, String name) {
+        DocumentMetadata metadata = getMetadata(key);
+        return metadata != null
+                && metadata.localAttributes().withoutAttribute(name).equals(Attributes.EMPTY);
+    }
+
     @Override
     public @Nullable Document getDocument(Key key) {
         DocumentMetadata metadata = getMetadata(key);
@@ -63,7 +81,10 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
         var writer = new ByteWriter(CONTENT_HEADER_BYTES + document.content().getSizeBytes());
         document.content().writeTo(writer);
         contentTable.putRecord(encodeKey(document.key()), writer.toByteArray());
-        putMetadata(document.key(), document.metadata());
+        DocumentMetadata metadata = document.metadata();
+        putMetadata(
+                document.key(),
+                metadata.inheritsAttributes() ? metadata.withAttributesOf(getMetadata(document.key())) : metadata);
     }
 
     @Override

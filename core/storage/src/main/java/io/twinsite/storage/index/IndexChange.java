@@ -5,16 +5,21 @@ import java.nio.ByteBuffer;
 
 /** The mutable counterpart of {@link IndexEntry}, which lets writes, compaction and recovery allocate nothing. */
 final class IndexChange {
+    final VersionState versionState = new VersionState();
     long position;
     long fingerprint;
     long metadataLocation;
     long contentLocation;
+    boolean inheritsAttributes;
 
-    IndexChange setEntry(long newPosition, long newFingerprint, long newMetadataLocation, long newContentLocation) {
+    /** Sets the persisted fields, and makes the version state unknown. */
+    IndexChange setEntry(long newPosition, long newFingerprint, long newMetadataLocation, long taggedLocation) {
         position = newPosition;
         fingerprint = newFingerprint;
         metadataLocation = newMetadataLocation;
-        contentLocation = newContentLocation;
+        contentLocation = Location.removeTag(taggedLocation);
+        inheritsAttributes = Location.hasTag(taggedLocation);
+        versionState.clear();
         return this;
     }
 
@@ -26,7 +31,11 @@ final class IndexChange {
         buffer.putInt((int) position)
                 .putLong(fingerprint)
                 .putLong(metadataLocation)
-                .putLong(contentLocation);
+                .putLong(getTaggedLocation());
+    }
+
+    long getTaggedLocation() {
+        return inheritsAttributes ? Location.addTag(contentLocation) : contentLocation;
     }
 
     boolean isRemoval() {

@@ -13,9 +13,16 @@ import java.util.function.LongConsumer;
  * @param fingerprint the key's 64-bit hash under the engine's secret seed
  * @param metadataLocation the record with the current metadata
  * @param contentLocation the record with the current content; the same record unless only the metadata changed since
+ * @param inheritsAttributes whether the metadata record supplies only the local attributes, and the newer content
+ *     record the other metadata; stored as the tag of {@code contentLocation}
  */
-public record IndexEntry(long position, long fingerprint, long metadataLocation, long contentLocation) {
+public record IndexEntry(
+        long position, long fingerprint, long metadataLocation, long contentLocation, boolean inheritsAttributes) {
+    /** The persisted size. */
     public static final int BYTES = 28;
+
+    /** In memory, the {@link VersionState} follows. */
+    static final int SLOT_BYTES = BYTES + VersionState.BYTES;
 
     private static final int FINGERPRINT_OFFSET = 4;
     private static final int METADATA_LOCATION_OFFSET = 12;
@@ -28,23 +35,28 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
                 readPosition(slots, slot),
                 readFingerprint(slots, slot),
                 readMetadataLocation(slots, slot),
-                readContentLocation(slots, slot));
+                readContentLocation(slots, slot),
+                Location.hasTag(readTaggedLocation(slots, slot)));
     }
 
     static long readPosition(MemorySegment slots, long slot) {
-        return Integer.toUnsignedLong(slots.get(INT, slot * BYTES));
+        return Integer.toUnsignedLong(slots.get(INT, slot * SLOT_BYTES));
     }
 
     static long readFingerprint(MemorySegment slots, long slot) {
-        return slots.get(LONG, slot * BYTES + FINGERPRINT_OFFSET);
+        return slots.get(LONG, slot * SLOT_BYTES + FINGERPRINT_OFFSET);
     }
 
     static long readMetadataLocation(MemorySegment slots, long slot) {
-        return slots.get(LONG, slot * BYTES + METADATA_LOCATION_OFFSET);
+        return slots.get(LONG, slot * SLOT_BYTES + METADATA_LOCATION_OFFSET);
     }
 
     static long readContentLocation(MemorySegment slots, long slot) {
-        return slots.get(LONG, slot * BYTES + CONTENT_LOCATION_OFFSET);
+        return Location.removeTag(readTaggedLocation(slots, slot));
+    }
+
+    private static long readTaggedLocation(MemorySegment slots, long slot) {
+        return slots.get(LONG, slot * SLOT_BYTES + CONTENT_LOCATION_OFFSET);
     }
 
     static boolean isOccupied(MemorySegment slots, long slot) {
@@ -56,14 +68,21 @@ public record IndexEntry(long position, long fingerprint, long metadataLocation,
                 readPosition(slots, slot),
                 readFingerprint(slots, slot),
                 readMetadataLocation(slots, slot),
-                readContentLocation(slots, slot));
+                readTaggedLocation(slots, slot));
+        target.versionState.readFrom(slots, slot * SLOT_BYTES + BYTES);
     }
 
     static void writeSlot(MemorySegment slots, long slot, IndexChange change) {
-        slots.set(INT, slot * BYTES, (int) change.position);
-        slots.set(LONG, slot * BYTES + FINGERPRINT_OFFSET, change.fingerprint);
-        slots.set(LONG, slot * BYTES + METADATA_LOCATION_OFFSET, change.metadataLocation);
-        slots.set(LONG, slot * BYTES + CONTENT_LOCATION_OFFSET, change.contentLocation);
+        slots.set(INT, slot * SLOT_BYTES, (int) change.position);
+        slots.set(LONG, slot * SLOT_BYTES + FINGERPRINT_OFFSET, change.fingerprint);
+        slots.set(LONG, slot * SLOT_BYTES + METADATA_LOCATION_OFFSET, change.metadataLocation);
+        slots.set(LONG, slot * SLOT_BYTES + CONTENT_LOCATION_OFFSET, change.getTaggedLocation());
+        change.versionState.writeTo(slots, slot * SLOT_BYTES + BYTES);
+    }
+
+    /** Returns the record that holds the current version. */
+    public long getVersionLocation() {
+        return inheritsAttributes ? contentLocation : metadataLocation;
     }
 
     /** Returns whether the entry has metadata but no content record. */

@@ -73,8 +73,9 @@ final class IndexSlice {
         return slotCount == 0
                 ? 0
                 : IndexEntry.readPosition(slots, slot)
+                        + IndexEntry.readFingerprint(slots, slot + 1)
                         + IndexEntry.readFingerprint(slots, slot + 2)
-                        + IndexEntry.readFingerprint(slots, slot + 4);
+                        + IndexEntry.readFingerprint(slots, slot + 3);
     }
 
     /** Inserts, replaces or removes the key of {@code change}. */
@@ -105,7 +106,7 @@ final class IndexSlice {
         return hasPosition(slot, position) ? IndexEntry.readContentLocation(slots, slot) : Location.NONE;
     }
 
-    /** Copies the entries in scan order. A slot has the format of {@link IndexChange#writeTo}. */
+    /** Copies the entries in scan order. A slot starts in the format of {@link IndexChange#writeTo}. */
     void copyEntries(byte[] target, int targetOffset) {
         int offset = targetOffset;
         for (int slot = 0; slot < slotCount; slot++) {
@@ -224,7 +225,7 @@ final class IndexSlice {
             endSlot++;
         }
         moveSlots(slot + 1, slot, endSlot - slot - 1);
-        slots.asSlice(getOffset(endSlot - 1), IndexEntry.BYTES).fill((byte) 0);
+        slots.asSlice(getOffset(endSlot - 1), IndexEntry.SLOT_BYTES).fill((byte) 0);
         entryCount--;
         if (entryCount + SPARE_SLOT_COUNT < homeSlotCount * MIN_LOAD) {
             resizeTable(entryCount, LOAD_AFTER_RESIZE);
@@ -281,6 +282,6 @@ final class IndexSlice {
     }
 
     private static long getOffset(int slot) {
-        return (long) slot * IndexEntry.BYTES;
+        return (long) slot * IndexEntry.SLOT_BYTES;
     }
 }

@@ -1,5 +1,8 @@
 package io.twinsite.storage.index;
 
+import io.twinsite.model.EncodedDocument;
+import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.segment.Location;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -33,12 +36,30 @@ public final class IndexUpdateQueue {
         return indexes[partition];
     }
 
-    /** An entry without a {@code metadataLocation} removes its key. One without a {@code contentLocation} keeps the current one. */
-    public void enqueueEntry(
-            int partition, long position, long fingerprint, long metadataLocation, long contentLocation) {
+    /** Makes the record at {@code location}, which has the metadata of {@code document}, the newest of its key. */
+    public void enqueueRecord(
+            int partition, long fingerprint, long location, boolean hasContent, EncodedDocument document) {
+        if (document.inheritsAttributes() && !hasContent) {
+            throw new IllegalArgumentException(
+                    "a record without content cannot inherit attributes: key=" + document.getKey());
+        }
+        IndexChange change = changes[entryCount].setEntry(
+                ScanOrder.getPosition(document.getKey()), fingerprint, location, hasContent ? location : Location.NONE);
+        change.inheritsAttributes = document.inheritsAttributes();
+        change.versionState.setVersion(document);
+        change.versionState.setNameId(indexes[partition].getOrAssignNameId(document));
+        enqueueChange(partition);
+    }
+
+    /** Makes {@code location} the only record of a key, without version state. {@link Location#NONE} removes the key. */
+    public void enqueueEntry(int partition, long position, long fingerprint, long location) {
+        changes[entryCount].setEntry(position, fingerprint, location, location);
+        enqueueChange(partition);
+    }
+
+    private void enqueueChange(int partition) {
         hasQueuedEntry[partition] = true;
         partitions[entryCount] = partition;
-        changes[entryCount].setEntry(position, fingerprint, metadataLocation, contentLocation);
         if (++entryCount == CAPACITY) {
             applyQueuedEntries();
         }

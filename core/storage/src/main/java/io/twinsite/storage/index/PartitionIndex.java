@@ -1,6 +1,9 @@
 package io.twinsite.storage.index;
 
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
 import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.BufferedComponent;
 import io.twinsite.storage.engine.FrozenChanges;
@@ -21,11 +24,15 @@ import org.jspecify.annotations.Nullable;
  * share it through its monitor, which is never held during I/O.
  */
 public final class PartitionIndex implements IndexView, BufferedComponent, AutoCloseable {
+    /** A record whose attributes a write inherits stays live with its replaced body, so a larger one is read instead. */
+    private static final int MAX_UNREAD_RECORD_BYTES = 4 << 10;
+
     private final SegmentTable segments;
     private final LongConsumer recordRetainer;
     private final LongConsumer recordReleaser;
     private final IndexJournal journal;
     private final DamagedPositions damagedPositions = new DamagedPositions();
+    private final AttributeNames attributeNames = new AttributeNames();
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<IndexSlice> discardedSlices = new ArrayList<>();
@@ -78,6 +85,45 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return tryReadEntryOfRecord(position, location);
     }
 
+    /** Caches the version state from {@code head}, the verified record at {@code location}, if that is live. */
+    public synchronized void restoreVersionState(long location, EncodedDocument head) {
+        long position = ScanOrder.getPosition(head.getKey());
+        if (tryReadEntryOfRecord(position, location)) {
+            if (location == (current.inheritsAttributes ? current.contentLocation : current.metadataLocation)) {
+                current.versionState.setVersion(head);
+            }
+            if (location == current.metadataLocation) {
+                current.versionState.setNameId(attributeNames.getOrAssignId(head));
+            }
+            getSlice(position).applyChange(current);
+        }
+    }
+
+    /** See {@link DocumentTable#findCachedMetadata}. A record that may be damaged must be read, to start its repair. */
+    public synchronized @Nullable DocumentMetadata findCachedMetadata(long position, long fingerprint) {
+        return tryReadEntry(position, fingerprint)
+                        && Location.getRoundedBytes(current.contentLocation) <= MAX_UNREAD_RECORD_BYTES
+                        && !segments.getSegment(current.metadataLocation).isDamaged()
+                        && !(current.inheritsAttributes
+                                && segments.getSegment(current.contentLocation).isDamaged())
+                ? current.versionState.toMetadata()
+                : null;
+    }
+
+    /** See {@link DocumentTable#isOnlyLocalAttribute}. */
+    public synchronized boolean isOnlyLocalAttribute(long position, long fingerprint, String name) {
+        return tryReadEntry(position, fingerprint) && attributeNames.isIdOfName(current.versionState.getNameId(), name);
+    }
+
+    /** Returns the rounded size of the key's content record, or 0 if it has none. */
+    public synchronized int getContentBytes(long position, long fingerprint) {
+        return tryReadEntry(position, fingerprint) ? Location.getRoundedBytes(current.contentLocation) : 0;
+    }
+
+    synchronized int getOrAssignNameId(EncodedDocument document) {
+        return attributeNames.getOrAssignId(document);
+    }
+
     public synchronized @Nullable IndexEntry findEntry(long position, long fingerprint) {
         return getSlice(position).findEntry(position, fingerprint);
     }
@@ -90,15 +136,26 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return getSlice(position).readHomeSlots(position);
     }
 
-    /** Inserts, replaces or removes a key. A change without a content location keeps the current one. */
+    /** Inserts, replaces or removes a key. A change without a content location keeps the current one,
+     * and one that inherits attributes keeps the metadata location. */
     synchronized void applyChange(IndexChange change) {
         IndexSlice slice = getSlice(change.position);
         int slot = slice.findSlot(change.position, change.fingerprint);
+        if (change.contentLocation == Location.NONE && !change.isRemoval()) {
+            change.contentLocation = slice.getContentLocation(slot, change.position);
+        }
+        change.inheritsAttributes = change.inheritsAttributes && slice.tryReadSlot(slot, change.position, current);
+        if (change.inheritsAttributes) {
+            change.metadataLocation = current.metadataLocation;
+            change.versionState.setNameId(current.versionState.getNameId());
+        }
+        writeSlot(slot, change);
+    }
+
+    private void writeSlot(int slot, IndexChange change) {
+        IndexSlice slice = getSlice(change.position);
         long oldMetadataLocation = slice.getMetadataLocation(slot, change.position);
         long oldContentLocation = slice.getContentLocation(slot, change.position);
-        if (change.contentLocation == Location.NONE && !change.isRemoval()) {
-            change.contentLocation = oldContentLocation;
-        }
         for (Snapshot snapshot : snapshots) {
             snapshot.preserveSlice(IndexSlice.getSliceIndex(change.position));
         }
@@ -136,7 +193,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
             if (tryReadMovedEntry(moves, index)) {
                 current.metadataLocation = moves.mapLocation(index, current.metadataLocation);
                 current.contentLocation = moves.mapLocation(index, current.contentLocation);
-                applyChange(current);
+                writeSlot(getSlice(current.position).findSlot(current.position, current.fingerprint), current);
             }
         }
     }
@@ -184,6 +241,12 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     private IndexSlice getSlice(long position) {
         return slices[IndexSlice.getSliceIndex(position)];
+    }
+
+    /** Copies the key's entry to {@link #current}, or returns false if there is none. */
+    private boolean tryReadEntry(long position, long fingerprint) {
+        IndexSlice slice = getSlice(position);
+        return slice.tryReadSlot(slice.findSlot(position, fingerprint), position, current);
     }
 
     private boolean tryReadMovedEntry(RecordMoves moves, int index) {

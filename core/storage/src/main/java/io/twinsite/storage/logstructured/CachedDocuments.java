@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * A direct-mapped write-back cache of one partition's most often written documents. Such a document reaches the segments
  * and the index once per flush instead of once per write (journal/hot-path.md).
  *
- * <p>Invariant: the backing documents are current, except for those in dirty slots.
+ * <p>Invariant: the backing documents are current, except for those in dirty slots. Their local attributes are
+ * also current if the slot inherits them.
  */
 final class CachedDocuments implements Documents {
     /** One bit per slot in a {@code long}. */
@@ -40,6 +41,7 @@ final class CachedDocuments implements Documents {
 
     private long occupiedMask;
     private long dirtyMask;
+    private long inheritingMask;
 
     CachedDocuments(Documents backing, CacheSlots slots, UnflushedBytes unflushedBytes) {
         this.backing = backing;
@@ -51,13 +53,24 @@ final class CachedDocuments implements Documents {
     @Override
     public @Nullable DocumentMetadata getMetadata(Key key) {
         int slot = findSlot(key);
-        return slot == MISS ? backing.getMetadata(key) : slots.readMetadata(firstSlot + slot);
+        return slot == MISS ? backing.getMetadata(key) : completeMetadata(key, slots.readMetadata(firstSlot + slot));
+    }
+
+    @Override
+    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        int slot = findSlot(key);
+        return slot == MISS ? backing.findCachedMetadata(key) : slots.readMetadata(firstSlot + slot);
+    }
+
+    @Override
+    public boolean isOnlyLocalAttribute(Key key, String name) {
+        return !holdsAttributes(key) && backing.isOnlyLocalAttribute(key, name);
     }
 
     @Override
     public @Nullable Document getDocument(Key key) {
         int slot = findSlot(key);
-        return slot == MISS ? backing.getDocument(key) : slots.readDocument(firstSlot + slot);
+        return slot == MISS ? backing.getDocument(key) : readDocument(slot);
     }
 
     @Override
@@ -66,7 +79,7 @@ final class CachedDocuments implements Documents {
         if (slot == MISS) {
             return backing.getDocumentWithoutBody(key);
         }
-        Document document = slots.readDocument(firstSlot + slot);
+        Document document = readDocument(slot);
         return new Document(key, document.metadata(), document.content().omitBody());
     }
 
@@ -79,8 +92,11 @@ final class CachedDocuments implements Documents {
     @Override
     public void putDocument(Document document) {
         Key key = document.key();
-        if (admitKey(key) && slots.tryWriteDocument(firstSlot + getHomeSlot(key), document)) {
-            markWritten(key);
+        DocumentMetadata metadata = document.metadata();
+        if (metadata.inheritsAttributes() && holdsAttributes(key)) {
+            putDocument(new Document(key, metadata.withAttributesOf(getMetadata(key)), document.content()));
+        } else if (admitKey(key) && slots.tryWriteDocument(firstSlot + getHomeSlot(key), document)) {
+            markWritten(key, metadata.inheritsAttributes());
         } else {
             discardKey(key);
             backing.putDocument(document);
@@ -93,7 +109,7 @@ final class CachedDocuments implements Documents {
         if (slot == MISS) {
             backing.putMetadata(key, metadata);
         } else if (admitKey(key) && slots.tryWriteMetadata(firstSlot + slot, key, metadata)) {
-            markWritten(key);
+            markWritten(key, /* inheritsAttributes= */ false);
         } else {
             putDocument(new Document(
                     key, metadata, slots.readDocument(firstSlot + slot).content()));
@@ -105,8 +121,10 @@ final class CachedDocuments implements Documents {
         Key key = document.getKey();
         if (!document.hasContent() && findSlot(key) == MISS) {
             backing.putEncoded(document);
+        } else if (document.inheritsAttributes() && holdsAttributes(key)) {
+            putDocument(document.decodeDocument());
         } else if (admitKey(key) && slots.tryWriteEncoded(firstSlot + getHomeSlot(key), document)) {
-            markWritten(key);
+            markWritten(key, document.inheritsAttributes());
         } else if (document.hasContent()) {
             discardKey(key);
             backing.putEncoded(document);
@@ -135,7 +153,7 @@ final class CachedDocuments implements Documents {
 
     @Override
     public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
-        return findSlot(key) == MISS && backing.prefetchDocument(key, includesContent, onLoaded);
+        return !holdsAttributes(key) && backing.prefetchDocument(key, includesContent, onLoaded);
     }
 
     @Override
@@ -214,8 +232,25 @@ final class CachedDocuments implements Documents {
         return isHit ? slot : MISS;
     }
 
-    private void markWritten(Key key) {
+    private boolean holdsAttributes(Key key) {
+        return (inheritingMask & 1L << getHomeSlot(key)) == 0 && findSlot(key) != MISS;
+    }
+
+    private DocumentMetadata completeMetadata(Key key, DocumentMetadata metadata) {
+        return metadata.inheritsAttributes() ? metadata.withAttributesOf(backing.getMetadata(key)) : metadata;
+    }
+
+    private Document readDocument(int slot) {
+        Document document = slots.readDocument(firstSlot + slot);
+        return document.metadata().inheritsAttributes()
+                ? new Document(
+                        document.key(), completeMetadata(document.key(), document.metadata()), document.content())
+                : document;
+    }
+
+    private void markWritten(Key key, boolean inheritsAttributes) {
         int slot = getHomeSlot(key);
+        inheritingMask = inheritsAttributes ? inheritingMask | 1L << slot : inheritingMask & ~(1L << slot);
         hashes[2 * slot] = key.hashCode();
         occupiedMask |= 1L << slot;
         dirtyMask |= 1L << slot;

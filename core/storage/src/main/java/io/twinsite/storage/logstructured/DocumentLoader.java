@@ -5,7 +5,7 @@ import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.segment.Location;
 import java.util.concurrent.CompletableFuture;
 
-/** Starts the background reads of one shard's documents. Without its content, a document needs only one record's head. */
+/** Starts the background reads of one shard's documents. Without its content, a document needs only record heads. */
 final class DocumentLoader {
     private final SharedComponents shared;
     private final ReadScope scope;
@@ -64,6 +64,9 @@ final class DocumentLoader {
     }
 
     private static long getContentLocation(IndexEntry entry, boolean includesContent) {
-        return includesContent ? entry.contentLocation() : Location.NONE;
+        if (includesContent) {
+            return entry.contentLocation();
+        }
+        return entry.inheritsAttributes() ? Location.limitToHead(entry.contentLocation()) : Location.NONE;
     }
 }

@@ -40,7 +40,7 @@ final class DocumentReader {
 
     DocumentMetadata readMetadata(Key key, IndexEntry entry) {
         try {
-            return readMetadataAt(key, entry.metadataLocation());
+            return readCompleteMetadata(key, entry);
         } catch (CorruptionException exception) {
             throw reportDamage(entry, key, exception);
         }
@@ -63,14 +63,20 @@ final class DocumentReader {
         Key key = metadataKey != null || entry.lacksContent()
                 ? metadataKey
                 : readIfIntact(() -> readKeyAt(entry, entry.contentLocation()));
+        if (key == null) {
+            return new StoredDocument(entry.fingerprint(), entry.getVersionLocation(), null, null, null, null);
+        }
+        DocumentMetadata metadata = readIfIntact(() -> readCompleteMetadata(key, entry));
+        DocumentMetadata partialMetadata = metadata == null && entry.inheritsAttributes()
+                ? readIfIntact(() -> readMetadataAt(key, entry.contentLocation()))
+                : null;
         return new StoredDocument(
                 entry.fingerprint(),
-                entry.metadataLocation(),
+                partialMetadata == null ? entry.getVersionLocation() : entry.metadataLocation(),
                 key,
-                key == null ? null : readIfIntact(() -> readMetadataAt(key, entry.metadataLocation())),
-                key == null
-                        ? null
-                        : readIfIntact(() -> readContentAt(key, entry.contentLocation(), /* includesBody= */ true)));
+                metadata,
+                readIfIntact(() -> readContentAt(key, entry.contentLocation(), /* includesBody= */ true)),
+                partialMetadata);
     }
 
     long computeFingerprint(Key key) {
@@ -93,6 +99,15 @@ final class DocumentReader {
             throw segment.reportDamage(Location.getOffset(location));
         }
         return key;
+    }
+
+    private DocumentMetadata readCompleteMetadata(Key key, IndexEntry entry) {
+        DocumentMetadata stored = readMetadataAt(key, entry.metadataLocation());
+        // Such a record was put while its key was absent.
+        DocumentMetadata metadata = stored.inheritsAttributes() ? stored.withAttributesOf(null) : stored;
+        return entry.inheritsAttributes()
+                ? readMetadataAt(key, entry.contentLocation()).withAttributesOf(metadata)
+                : metadata;
     }
 
     private DocumentMetadata readMetadataAt(Key key, long location) {

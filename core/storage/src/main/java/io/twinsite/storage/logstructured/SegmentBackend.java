@@ -113,19 +113,27 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public int estimateSizeBytes(Key key) {
-            IndexEntry entry = findEntry(key);
-            return entry == null || entry.lacksContent() ? 0 : Location.getRoundedBytes(entry.contentLocation());
+            return getIndex().getContentBytes(ScanOrder.getPosition(key), computeFingerprint(key));
+        }
+
+        @Override
+        public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+            return getIndex().findCachedMetadata(ScanOrder.getPosition(key), computeFingerprint(key));
+        }
+
+        @Override
+        public boolean isOnlyLocalAttribute(Key key, String name) {
+            return getIndex().isOnlyLocalAttribute(ScanOrder.getPosition(key), computeFingerprint(key), name);
         }
 
         @Override
         public void putDocument(Document document) {
-            long location = appendRecord(document.key(), document.metadata(), document.content());
-            setLocations(document.key(), location, location);
+            putRecord(document.key(), document.metadata(), document.content());
         }
 
         @Override
         public void putMetadata(Key key, DocumentMetadata metadata) {
-            setLocations(key, appendRecord(key, metadata, null), Location.NONE);
+            putRecord(key, metadata, null);
         }
 
         @Override
@@ -134,13 +142,14 @@ final class SegmentBackend implements DocumentBackend {
             unflushedBytes.addBytes((long) head.getSize() + document.getBodyBytes());
             long location = appender.appendRecord(
                     head, document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
-            setLocations(document.getKey(), location, document.hasContent() ? location : Location.NONE);
+            updateQueue.enqueueRecord(
+                    partition, computeFingerprint(document.getKey()), location, document.hasContent(), document);
         }
 
         @Override
         public void removeDocument(Key key) {
             unflushedBytes.addBytes(IndexEntry.BYTES);
-            setLocations(key, Location.NONE, Location.NONE);
+            setLocation(key, Location.NONE);
         }
 
         @Override
@@ -197,7 +206,7 @@ final class SegmentBackend implements DocumentBackend {
             head.getBuffer()[0] = (byte) ~head.getBuffer()[0];
             unflushedBytes.addBytes(head.getSize());
             long location = appender.appendRecord(head, Content.EMPTY.body());
-            setLocations(key, location, location);
+            setLocation(key, location);
             shared.indexes().get(partition).getDamagedPositions().addPosition(ScanOrder.getPosition(key));
         }
 
@@ -216,11 +225,13 @@ final class SegmentBackend implements DocumentBackend {
             getIndex().clear();
         }
 
-        private long appendRecord(Key key, DocumentMetadata metadata, @Nullable Content content) {
+        private void putRecord(Key key, DocumentMetadata metadata, @Nullable Content content) {
             ByteWriter head = codec.encodeHead(partition, key, metadata, content);
             byte[] body = (content == null ? Content.EMPTY : content).body();
             unflushedBytes.addBytes((long) head.getSize() + body.length);
-            return appender.appendRecord(head, body);
+            long location = appender.appendRecord(head, body);
+            updateQueue.enqueueRecord(
+                    partition, computeFingerprint(key), location, content != null, codec.viewEncodedHead(key));
         }
 
         private @Nullable IndexEntry findReadableEntry(Key key, boolean includesContent) {
@@ -235,9 +246,8 @@ final class SegmentBackend implements DocumentBackend {
             return getIndex().findEntry(ScanOrder.getPosition(key), computeFingerprint(key));
         }
 
-        private void setLocations(Key key, long metadataLocation, long contentLocation) {
-            updateQueue.enqueueEntry(
-                    partition, ScanOrder.getPosition(key), computeFingerprint(key), metadataLocation, contentLocation);
+        private void setLocation(Key key, long location) {
+            updateQueue.enqueueEntry(partition, ScanOrder.getPosition(key), computeFingerprint(key), location);
         }
 
         private PartitionIndex getIndex() {

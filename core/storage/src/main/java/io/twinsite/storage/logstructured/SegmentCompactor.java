@@ -174,8 +174,11 @@ final class SegmentCompactor implements AutoCloseable {
             long location = moves.getOldLocation(index);
             long position = moves.getPosition(index);
             try {
-                moves.setNewLocation(
-                        index, codec.copyRecord(segments.getSegment(location), location, partition, position, output));
+                Segment source = segments.getSegment(location);
+                if (source.isRecovered()) {
+                    indexes.get(partition).restoreVersionState(location, codec.viewStoredHead(source, location));
+                }
+                moves.setNewLocation(index, codec.copyRecord(source, location, partition, position, output));
             } catch (CorruptionException _) {
                 // The record stays in its segment until a repair or a write replaces it.
                 moves.setNewLocation(index, location);

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads every segment from the disk once per pass, sequentially and at a limited rate, and evacuates the segments in
  * which it or any other reader found damage. It runs on the garbage collector's thread, so no segment is retired under it.
+ * After a restart, it and the compactor restore the index's version state from the records that they read.
  */
 final class SegmentScrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentScrubber.class);
@@ -178,8 +179,12 @@ final class SegmentScrubber {
             codec.verifyBody(onDisk, offset);
             int recordBytes = record.sizeBytes();
             long location = Location.encodeLocation(segment.getId(), offset, recordBytes);
-            if (indexes.get(record.partition()).isRecordLive(ScanOrder.getPosition(record.key()), location)) {
+            PartitionIndex index = indexes.get(record.partition());
+            if (index.isRecordLive(ScanOrder.getPosition(record.key()), location)) {
                 liveBytes += Location.getRoundedBytes(location);
+                if (segment.isRecovered()) {
+                    index.restoreVersionState(location, codec.viewStoredHead(onDisk, location));
+                }
             }
             offset += recordBytes;
             dutyCycle.pauseIfDue();

@@ -17,7 +17,27 @@ public final class Location {
 
     static final int MAX_SEGMENT_COUNT = 1 << (Long.SIZE - OFFSET_BITS - SIZE_BITS);
 
+    /** Two size bits that no record sets together, because none has 24 MiB. */
+    private static final long TAG_MASK = 3L << (SIZE_BITS - 2);
+
     private Location() {}
+
+    /** Adds one bit of information to the location of a record below 8 MiB. Only the next two methods accept the result. */
+    public static long addTag(long location) {
+        if ((location & TAG_MASK) != 0) {
+            throw new IllegalArgumentException(
+                    "the record is too large for a tag: recordBytes=" + getRoundedBytes(location));
+        }
+        return location | TAG_MASK;
+    }
+
+    public static boolean hasTag(long location) {
+        return (location & TAG_MASK) == TAG_MASK;
+    }
+
+    public static long removeTag(long location) {
+        return hasTag(location) ? location & ~TAG_MASK : location;
+    }
 
     public static long encodeLocation(int segmentId, int offset, int recordBytes) {
         return ((long) segmentId << OFFSET_BITS | offset) << SIZE_BITS | Math.ceilDiv(recordBytes, SIZE_UNIT_BYTES);

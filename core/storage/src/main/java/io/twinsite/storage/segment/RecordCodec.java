@@ -39,6 +39,7 @@ public final class RecordCodec {
     private final ByteWriter writer = new ByteWriter();
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
+    private final EncodedDocument headView = new EncodedDocument();
     private final CRC32C crc = new CRC32C();
     // The head that was read last, which the next copy overwrites, and its fixed fields.
     private byte[] headBuffer = reusedBuffer;
@@ -67,6 +68,24 @@ public final class RecordCodec {
         startHead(partition);
         document.writeWithoutBody(writer);
         return finishHead(document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
+    }
+
+    /** Views the metadata of the head that was encoded last, which belongs to {@code key}, until the next call. */
+    public EncodedDocument viewEncodedHead(Key key) {
+        var head = new ByteReader(writer.getBuffer(), FIXED_BYTES, writer.getSize() - FIXED_BYTES);
+        head.readVarInt();
+        int keyOffset = head.getPosition();
+        head.skipBytes(head.readVarInt());
+        headView.wrapMetadata(key, keyOffset, head);
+        return headView;
+    }
+
+    /** Verifies the head at {@code location}, and views its key and metadata until the next call. */
+    public EncodedDocument viewStoredHead(Segment segment, long location) {
+        ByteReader head = readIndexedHead(segment, location);
+        head.readVarInt();
+        headView.wrapMetadata(head);
+        return headView;
     }
 
     private void startHead(int partition) {

@@ -81,6 +81,11 @@ public final class Segment {
         return appendOffset;
     }
 
+    /** Returns whether the records predate this process. Requires a sealed segment. */
+    public boolean isRecovered() {
+        return appendOffset == 0;
+    }
+
     public boolean isSealed() {
         return mapping != null;
     }

@@ -27,7 +27,7 @@ class IndexSliceTest {
             for (int operationIndex = 1; operationIndex <= 10_000; operationIndex++) {
                 long location = random.nextDouble() < removalProbability ? Location.NONE : operationIndex;
                 long position = LAST_POSITION - random.nextInt(POSITION_COUNT) * positionSpacing;
-                var entry = new IndexEntry(position, random.nextInt(3), location, location);
+                var entry = new IndexEntry(position, random.nextInt(3), location, location, false);
                 var key = List.of(position, entry.fingerprint());
                 assertThat(slice.findEntry(position, entry.fingerprint())).isEqualTo(expected.get(key));
                 int slot = slice.findSlot(position, entry.fingerprint());

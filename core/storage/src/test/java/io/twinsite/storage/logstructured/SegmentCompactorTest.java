@@ -10,7 +10,6 @@ import io.twinsite.storage.engine.FrozenChanges;
 import io.twinsite.storage.index.IndexUpdateQueue;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
-import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
@@ -121,15 +120,12 @@ class SegmentCompactorTest {
 
     private static void appendRecord(
             SegmentAppender appender, IndexUpdateQueue queue, int partition, Document document, boolean hasContent) {
-        var head = new RecordCodec()
-                .encodeHead(partition, document.key(), document.metadata(), hasContent ? document.content() : null);
+        var codec = new RecordCodec();
+        var head = codec.encodeHead(
+                partition, document.key(), document.metadata(), hasContent ? document.content() : null);
         long location =
                 appender.appendRecord(head, hasContent ? document.content().body() : new byte[0]);
-        queue.enqueueEntry(
-                partition,
-                ScanOrder.getPosition(document.key()),
-                document.key().hashCode(),
-                location,
-                hasContent ? location : Location.NONE);
+        queue.enqueueRecord(
+                partition, document.key().hashCode(), location, hasContent, codec.viewEncodedHead(document.key()));
     }
 }

@@ -157,7 +157,11 @@ public final class Workload {
                 updateAfterRead(
                         client,
                         key,
-                        document -> createEdit("_import", document.content().body()));
+                        document -> createEdit(
+                                "_import",
+                                scheduler.getRandom().nextBoolean()
+                                        ? document.content().body()
+                                        : null));
             case 8 ->
                 sendWrite(
                         client,

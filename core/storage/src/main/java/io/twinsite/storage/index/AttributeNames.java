@@ -1,0 +1,70 @@
+package io.twinsite.storage.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinsite.model.EncodedDocument;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Gives a one-byte ID to each of the first names that is the only local attribute of one of a partition's documents. */
+final class AttributeNames {
+    /** The ID for several attributes, for a name that has no ID, and for attributes that were not read. */
+    static final int UNKNOWN = 0;
+
+    static final int NO_ATTRIBUTES = 1;
+
+    private static final int FIRST_NAME_ID = 2;
+
+    /** Bounds the linear search. */
+    private static final int MAX_NAME_COUNT = 32;
+
+    private static final int VARINT_BITS = 7;
+    private static final int VARINT_MASK = (1 << VARINT_BITS) - 1;
+
+    private final List<byte[]> encodedNames = new ArrayList<>();
+    private final List<String> names = new ArrayList<>();
+
+    int getOrAssignId(EncodedDocument document) {
+        if (document.getLocalAttributeBytes() == 0) {
+            return NO_ATTRIBUTES;
+        }
+        byte[] buffer = document.getBuffer();
+        int startOffset = document.getLocalAttributesOffset();
+        // A negative byte starts the length of a name above 127 bytes.
+        int nameBytes = buffer[startOffset];
+        int valueOffset = startOffset + 1 + nameBytes;
+        return nameBytes >= 0 && getEndOffset(buffer, valueOffset) == startOffset + document.getLocalAttributeBytes()
+                ? getOrAssignId(buffer, startOffset + 1, valueOffset)
+                : UNKNOWN;
+    }
+
+    private int getOrAssignId(byte[] buffer, int fromOffset, int toOffset) {
+        for (int index = 0; index < encodedNames.size(); index++) {
+            byte[] name = encodedNames.get(index);
+            if (Arrays.equals(name, 0, name.length, buffer, fromOffset, toOffset)) {
+                return FIRST_NAME_ID + index;
+            }
+        }
+        if (names.size() == MAX_NAME_COUNT) {
+            return UNKNOWN;
+        }
+        encodedNames.add(Arrays.copyOfRange(buffer, fromOffset, toOffset));
+        names.add(new String(encodedNames.getLast(), UTF_8));
+        return FIRST_NAME_ID + names.size() - 1;
+    }
+
+    boolean isIdOfName(int nameId, String name) {
+        return nameId >= FIRST_NAME_ID && names.get(nameId - FIRST_NAME_ID).equals(name);
+    }
+
+    // A ByteReader would be allocated for each import on each replica.
+    private static int getEndOffset(byte[] buffer, int valueOffset) {
+        int offset = valueOffset;
+        int valueBytes = 0;
+        do {
+            valueBytes |= (buffer[offset] & VARINT_MASK) << (VARINT_BITS * (offset - valueOffset));
+        } while (buffer[offset++] < 0);
+        return offset + valueBytes;
+    }
+}

@@ -1,0 +1,101 @@
+package io.twinsite.storage.index;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an index entry caches of a live document's metadata: its version, vector and CAS, and the {@link AttributeNames}
+ * ID of its local attributes. Each of the two parts is exact or unknown. It is never persisted.
+ */
+final class VersionState {
+    static final int BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+    // A hybrid timestamp is a tick count and a 16-bit counter. Only counters below 256 are cached, which frees the
+    // counter's high byte in each vector entry. Timestamps are not negative, which frees the sign bit.
+    private static final int COUNTER_BITS = 16;
+    private static final long BYTE_MASK = 0xFF;
+    private static final long SPARE_BYTE_MASK = BYTE_MASK << Byte.SIZE;
+    private static final long SIGN_MASK = Long.MIN_VALUE;
+    private static final long SPARE_MASK = SIGN_MASK | SPARE_BYTE_MASK;
+
+    /** The sign bit means that the version is known. The spare byte is the counter of the CAS. */
+    private long eastWord;
+
+    /** The sign bit means that this entry is the version. The spare byte is the name ID. */
+    private long westWord;
+
+    /** The unsigned number of ticks from the version to the CAS, which covers 78 hours. */
+    private int casTickCount;
+
+    void clear() {
+        eastWord = 0;
+        westWord = 0;
+        casTickCount = 0;
+    }
+
+    /** Keeps the name ID. The version becomes unknown if {@code document} is a tombstone or does not fit. */
+    void setVersion(EncodedDocument document) {
+        long east = document.getVectorEntry(Site.EAST);
+        long west = document.getVectorEntry(Site.WEST);
+        long cas = document.getCas();
+        long tickCount = (cas >> COUNTER_BITS) - (document.getTimestamp() >> COUNTER_BITS);
+        eastWord = 0;
+        westWord &= SPARE_BYTE_MASK;
+        if (!document.isDeleted()
+                && document.getTimestamp() == document.getVectorEntry(document.getSite())
+                && ((east | west | cas) & SPARE_MASK) == 0
+                && tickCount >>> Integer.SIZE == 0) {
+            eastWord = SIGN_MASK | east | (cas & BYTE_MASK) << Byte.SIZE;
+            westWord |= (document.getSite() == Site.WEST ? SIGN_MASK : 0) | west;
+            casTickCount = (int) tickCount;
+        }
+    }
+
+    int getNameId() {
+        return (int) (westWord >>> Byte.SIZE & BYTE_MASK);
+    }
+
+    void setNameId(int nameId) {
+        westWord = (westWord & ~SPARE_BYTE_MASK) | (long) nameId << Byte.SIZE;
+    }
+
+    /** See {@link io.twinsite.storage.DocumentTable#findCachedMetadata}. */
+    @Nullable
+    DocumentMetadata toMetadata() {
+        if ((eastWord & SIGN_MASK) == 0) {
+            return null;
+        }
+        var vector = new VersionVector(eastWord & ~SPARE_MASK, westWord & ~SPARE_MASK);
+        Site site = (westWord & SIGN_MASK) == 0 ? Site.EAST : Site.WEST;
+        long timestamp = vector.getEntry(site);
+        long casTicks = (timestamp >> COUNTER_BITS) + Integer.toUnsignedLong(casTickCount);
+        return new DocumentMetadata(
+                new Version(timestamp, site),
+                vector,
+                /* deleted= */ false,
+                casTicks << COUNTER_BITS | (eastWord >>> Byte.SIZE & BYTE_MASK),
+                /* changeSequence= */ 0,
+                getNameId() == AttributeNames.NO_ATTRIBUTES ? Attributes.EMPTY : Attributes.INHERITED);
+    }
+
+    void readFrom(MemorySegment memory, long offset) {
+        eastWord = memory.get(JAVA_LONG_UNALIGNED, offset);
+        westWord = memory.get(JAVA_LONG_UNALIGNED, offset + Long.BYTES);
+        casTickCount = memory.get(JAVA_INT_UNALIGNED, offset + 2 * Long.BYTES);
+    }
+
+    void writeTo(MemorySegment memory, long offset) {
+        memory.set(JAVA_LONG_UNALIGNED, offset, eastWord);
+        memory.set(JAVA_LONG_UNALIGNED, offset + Long.BYTES, westWord);
+        memory.set(JAVA_INT_UNALIGNED, offset + 2 * Long.BYTES, casTickCount);
+    }
+}

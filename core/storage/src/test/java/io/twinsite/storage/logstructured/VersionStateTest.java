@@ -1,0 +1,154 @@
+package io.twinsite.storage.logstructured;
+
+import static io.twinsite.storage.PartitionModel.assertCacheIsExact;
+import static io.twinsite.storage.PartitionModel.createDocument;
+import static io.twinsite.storage.PartitionModel.inheritAttributes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Attributes;
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.memory.EngineDisks;
+import io.twinsite.storage.segment.Location;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VersionStateTest {
+    private static final long TICK = 1 << 16;
+    private static final long NOW = Duration.ofDays(20_000).toNanos() / TICK * TICK;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final EngineDisks disks = EngineDisks.createEmpty();
+    private SimulatedEngine engine = new SimulatedEngine(disks);
+
+    @AfterEach
+    void closeEngine() {
+        engine.close();
+    }
+
+    @Test
+    void cachesMetadataExactlyOrNotAtAll() {
+        int cachedCount = 0;
+        for (int index = 0; index < 5000; index++) {
+            var vector = new VersionVector(createTimestamp(), createTimestamp());
+            Site site = random.nextBoolean() ? Site.EAST : Site.WEST;
+            var version = new Version(random.nextInt(8) == 0 ? createTimestamp() : vector.getEntry(site), site);
+            var metadata = new DocumentMetadata(
+                    version, vector, random.nextInt(8) == 0, createTimestamp(), 1, Attributes.EMPTY);
+            Key key = createKey(index);
+            var document = new Document(key, metadata, Content.EMPTY);
+
+            engine.putDocument(document);
+
+            assertCacheIsExact(engine.getDocuments(key), key, document);
+            cachedCount += engine.getDocuments(key).findCachedMetadata(key) == null ? 0 : 1;
+        }
+        assertThat(cachedCount).isBetween(500, 4500);
+    }
+
+    @Test
+    void identifiesOnlyAttributeByItsWholeName() {
+        DocumentTable table = engine.getPartition(0).getDocuments();
+        var first = Attributes.EMPTY.withAttribute("_0", "1".repeat(300));
+        assertThat(table.isOnlyLocalAttribute(putAttributes(-1, first), "_0")).isTrue();
+        assertThat(table.isOnlyLocalAttribute(putAttributes(-2, first.withAttribute("_1", "1")), "_0"))
+                .isFalse();
+        assertThat(table.isOnlyLocalAttribute(
+                        putAttributes(-3, Attributes.EMPTY.withAttribute("_0".repeat(100), "1")), "_0"))
+                .isFalse();
+
+        for (int index = 1; index < 600; index++) {
+            Key key = putAttributes(index, Attributes.EMPTY.withAttribute("_" + index, "1"));
+
+            assertThat(table.isOnlyLocalAttribute(key, "_0")).isFalse();
+            assertThat(table.findCachedMetadata(key).inheritsAttributes()).isTrue();
+        }
+    }
+
+    @Test
+    void cachesNothingForDocumentWhoseLargeBodyWouldStayLive() {
+        Key key = createKey(0);
+
+        engine.putDocument(createDocument(key, NOW, 5000));
+
+        assertThat(engine.getDocuments(key).findCachedMetadata(key)).isNull();
+    }
+
+    @Test
+    void findsNoTagInLocationOfLargestRecord() {
+        int recordBytes = Limits.MAX_BODY_BYTES + 2 * Limits.MAX_ATTRIBUTE_BYTES;
+
+        assertThat(Location.hasTag(Location.encodeLocation(1, 0, recordBytes))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresStateAfterRestart(boolean isCompactedBeforeScrub) {
+        List<Document> originals = IntStream.range(0, 4000)
+                .mapToObj(index -> createDocument(createKey(index), NOW + index * TICK, 500))
+                .toList();
+        originals.forEach(engine::putDocument);
+        List<Document> expected = IntStream.range(0, 300)
+                .mapToObj(index -> {
+                    Document original = originals.get(10 * index);
+                    Document next = createDocument(original.key(), 2 * NOW, 500);
+                    if (index % 2 == 0) {
+                        return original;
+                    }
+                    engine.putDocument(inheritAttributes(next));
+                    return new Document(
+                            next.key(), next.metadata().withAttributesOf(original.metadata()), next.content());
+                })
+                .toList();
+        engine.flushShards();
+        engine.runFor(Duration.ofSeconds(2));
+        engine.close();
+
+        engine = new SimulatedEngine(disks);
+        if (isCompactedBeforeScrub) {
+            IntStream.range(0, originals.size())
+                    .filter(index -> index % 10 != 0)
+                    .forEach(index -> engine.removeDocument(createKey(index)));
+        }
+        engine.runFor(Duration.ofSeconds(30));
+
+        for (Document document : expected) {
+            DocumentTable table = engine.getDocuments(document.key());
+            assertThat(table.findCachedMetadata(document.key())).isNotNull();
+            assertThat(table.isOnlyLocalAttribute(document.key(), "_import")).isTrue();
+            assertCacheIsExact(table, document.key(), document);
+            assertThat(table.getDocument(document.key())).isEqualTo(document);
+        }
+    }
+
+    private Key putAttributes(int index, Attributes attributes) {
+        Document document = createDocument(createKey(index), NOW, 0);
+        engine.getPartition(0)
+                .getDocuments()
+                .putMetadata(document.key(), document.metadata().withLocalAttributes(attributes));
+        return document.key();
+    }
+
+    private long createTimestamp() {
+        return random.nextInt(8) == 0
+                ? 0
+                : NOW + (random.nextLong(1L << 34) >> random.nextInt(4)) * TICK + random.nextInt(300);
+    }
+
+    private static Key createKey(int index) {
+        return Key.of("pallet-" + index);
+    }
+}
