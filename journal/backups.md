@@ -48,4 +48,4 @@ of about 120 bytes; the command limited to a 256 MiB heap; one run each, JVM sta
 
 Writes with attributes first all used HTTP, because `mutateIn` can neither set flags nor remove unknown attributes. `load`
 then stored 3,500 documents/s, against 159,000 without attributes. Inserts with JSON flags and up to 15 attributes now use
-`mutateIn`; replacements with attributes still use HTTP.
+`mutateIn`, at 40,000 documents/s on a fresh cluster of 1,024 partitions. Replacements with attributes still use HTTP.

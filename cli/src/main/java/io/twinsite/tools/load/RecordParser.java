@@ -1,5 +1,6 @@
 package io.twinsite.tools.load;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,8 +24,8 @@ final class RecordParser {
     private static final String FORMAT_HINT =
             "write {\"key\": ..., \"body\": ...}, or pass --key-field NAME to store whole lines";
 
-    /** The flags with which the Couchbase SDKs mark a binary document. */
-    private static final int BINARY_FLAGS = 3 << 24;
+    /** Data frame libraries write an integer column that has gaps with a decimal point, and some tools quote numbers. */
+    private static final Pattern FLAGS_SYNTAX = Pattern.compile("([0-9]{1,10})(?:\\.0+)?");
 
     private final JsonParser parser;
     private final byte[] line;
@@ -83,7 +84,7 @@ final class RecordParser {
             case "body_base64" -> {
                 requireField(body == null, field);
                 body = parseBase64(field);
-                defaultFlags = BINARY_FLAGS;
+                defaultFlags = Content.BINARY_FLAGS;
             }
             case "flags" -> {
                 requireField(flags == null, field);
@@ -96,12 +97,12 @@ final class RecordParser {
     }
 
     private int parseFlags() throws IOException {
-        if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-                || parser.getBigIntegerValue().shiftRight(Integer.SIZE).signum() != 0) {
+        var matcher = FLAGS_SYNTAX.matcher(parser.getText());
+        if (!matcher.matches() || Long.parseLong(matcher.group(1)) >= 1L << Integer.SIZE) {
             throw new IllegalArgumentException(
                     "field \"flags\" must be an integer in [0, 2^32): value=%.40s".formatted(parser.getText()));
         }
-        return (int) parser.getLongValue();
+        return Integer.parseUnsignedInt(matcher.group(1));
     }
 
     private void parseAttributes(String field, boolean isBase64) throws IOException {

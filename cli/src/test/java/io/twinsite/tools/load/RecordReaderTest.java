@@ -73,6 +73,14 @@ class RecordReaderTest {
                 .hasMessageContainingAll("line 3:", expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"4294967295", "4294967295.0", "\"4294967295\""})
+    void acceptsFlagsAsOtherToolsWriteThem(String flags) throws IOException {
+        byte[] input = "{\"key\":\"a\",\"body\":1,\"flags\":%s}".formatted(flags).getBytes(UTF_8);
+
+        assertThat(new RecordReader(new ByteArrayInputStream(input), null).readRecord().content().flags()).isEqualTo(-1);
+    }
+
     @Test
     void rejectsOtherEncodings() {
         for (var charset : List.of(ISO_8859_1, UTF_16)) {

@@ -18,6 +18,9 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
     /** The flags with which the Couchbase SDKs mark a JSON document. */
     public static final int JSON_FLAGS = 2 << 24;
 
+    /** The flags with which the Couchbase SDKs mark a binary document. */
+    public static final int BINARY_FLAGS = 3 << 24;
+
     /** The content of a tombstone or a purge marker. */
     public static final Content EMPTY = ofRaw(0, new byte[0]);
 

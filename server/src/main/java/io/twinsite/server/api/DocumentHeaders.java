@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 final class DocumentHeaders {
     // The Couchbase SDKs keep a document's format in the top byte of its flags.
     private static final int FORMAT_MASK = 0xFF << 24;
-    private static final int BINARY_FLAGS = 3 << 24;
     private static final String BINARY_TYPE = "application/octet-stream";
     private static final String WILDCARD = "*";
 
@@ -75,7 +74,7 @@ final class DocumentHeaders {
                     if (contentType.startsWith(ApiHeaders.JSON_TYPE)) {
                         return Content.JSON_FLAGS;
                     }
-                    return contentType.startsWith(BINARY_TYPE) ? BINARY_FLAGS : 0;
+                    return contentType.startsWith(BINARY_TYPE) ? Content.BINARY_FLAGS : 0;
                 });
     }
 
