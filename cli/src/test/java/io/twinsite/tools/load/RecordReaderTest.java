@@ -76,9 +76,14 @@ class RecordReaderTest {
     @ParameterizedTest
     @ValueSource(strings = {"4294967295", "4294967295.0", "\"4294967295\""})
     void acceptsFlagsAsOtherToolsWriteThem(String flags) throws IOException {
-        byte[] input = "{\"key\":\"a\",\"body\":1,\"flags\":%s}".formatted(flags).getBytes(UTF_8);
+        byte[] input =
+                "{\"key\":\"a\",\"body\":1,\"flags\":%s}".formatted(flags).getBytes(UTF_8);
 
-        assertThat(new RecordReader(new ByteArrayInputStream(input), null).readRecord().content().flags()).isEqualTo(-1);
+        assertThat(new RecordReader(new ByteArrayInputStream(input), null)
+                        .readRecord()
+                        .content()
+                        .flags())
+                .isEqualTo(-1);
     }
 
     @Test
