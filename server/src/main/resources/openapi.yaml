@@ -285,6 +285,19 @@ paths:
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/ConflictFeedLine" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/conflicts/{id}:
+    get:
+      operationId: getConflict
+      summary: Read one record from either site's log
+      x-permission: read
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The record.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Conflict" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/conflicts/{id}/restore:
     post:
       operationId: restoreConflict

@@ -65,6 +65,20 @@ class ConflictApiIT {
     }
 
     @Test
+    void returnsRecordByIdAtEitherSite() {
+        createConflicts(CLUSTER, List.of("by-id"), "older", "newer");
+        ConflictJson expectedConflict = listConflicts(west, Map.of("key", "by-id")).getFirst();
+
+        for (ApiClient client : List.of(east, west)) {
+            assertThat(client.fetchJson(ApiRequest.get(ApiPaths.CONFLICT, expectedConflict.id()), ConflictJson.class))
+                    .isEqualTo(expectedConflict);
+            assertProblem(client, ApiRequest.get(ApiPaths.CONFLICT, "YQ.east.1"), ProblemCode.NOT_FOUND);
+            assertProblem(client, ApiRequest.get(ApiPaths.CONFLICT, "malformed"), ProblemCode.INVALID_REQUEST);
+            assertProblem(client, ApiRequest.get(ApiPaths.CONFLICT_PURGE), ProblemCode.METHOD_NOT_ALLOWED);
+        }
+    }
+
+    @Test
     void restoreReplacesOnlyTheWinnerUnlessGivenCas() {
         String largeBody = "x".repeat(1 << 20);
         createConflicts(CLUSTER, List.of("restored"), largeBody, "newer");

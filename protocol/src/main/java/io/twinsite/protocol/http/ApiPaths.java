@@ -41,6 +41,9 @@ public final class ApiPaths {
     /** GET with a {@link ConflictFilter} and {@code limit=&cursor=} returns a {@link ConflictPage}. */
     public static final String CONFLICTS = "/v1/conflicts";
 
+    /** GET returns a {@link ConflictJson} from either site's log. */
+    public static final String CONFLICT = CONFLICTS + "/{id}";
+
     /** GET with a {@link ConflictFilter} returns JSON Lines of {@link ConflictExportLine}. */
     public static final String CONFLICT_EXPORT = CONFLICTS + "/export";
 

@@ -1,5 +1,6 @@
 package io.twinsite.server.api;
 
+import io.twinsite.server.conflict.ConflictId;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.NodeClock;
@@ -49,6 +50,7 @@ final class ConflictRoutes {
                 .toArray(String[]::new);
         return List.of(
                 new Route(HttpMethod.GET, ApiPaths.CONFLICTS, Permission.READ, this::listConflicts, listParameters),
+                new Route(HttpMethod.GET, ApiPaths.CONFLICT, Permission.READ, this::getConflict),
                 new Route(
                         HttpMethod.GET,
                         ApiPaths.CONFLICT_EXPORT,
@@ -88,6 +90,11 @@ final class ConflictRoutes {
                         : new ConflictCursor(page.nextCursor(), hasEarlierGap || !unreachableNotes.isEmpty())
                                 .toString(),
                 notes));
+    }
+
+    private ApiResponse getConflict(ApiRequest request) {
+        ConflictId id = request.parameters().getValue("id", ConflictId::parse);
+        return ApiResponse.ofJson(JsonViews.toConflictJson(conflictLog.getConflict(localSite, id)));
     }
 
     private ApiResponse exportConflicts(ApiRequest request) {

@@ -50,11 +50,7 @@ final class RestoreRoutes {
 
     private ApiResponse restoreLoser(ApiRequest request) {
         ConflictId id = request.parameters().getValue("id", ConflictId::parse);
-        ConflictRecord conflict = conflictLog
-                .findConflict(localSite, id)
-                .or(() -> conflictLog.findConflict(localSite.getPeer(), id))
-                .orElseThrow(() ->
-                        new ApiException(ProblemCode.NOT_FOUND, "neither site holds the conflict record: id=" + id));
+        ConflictRecord conflict = conflictLog.getConflict(localSite, id);
         if (!conflict.loserDeleted() && conflict.bodyState() != ConflictRecord.BodyState.PRESENT) {
             throw new ApiException(
                     ProblemCode.INVALID_STATE,

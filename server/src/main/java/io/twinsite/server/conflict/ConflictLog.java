@@ -1,5 +1,7 @@
 package io.twinsite.server.conflict;
 
+import io.twinsite.server.http.ApiException;
+import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ConflictFilter;
@@ -93,6 +95,14 @@ public final class ConflictLog {
                             SCAN_THREADS_PER_SITE,
                             partition -> scanPartition(query, site, partition, cursor, consumer)));
         }
+    }
+
+    /** Returns the record from {@code firstSite}'s log, or else from its peer's. */
+    public ConflictRecord getConflict(Site firstSite, ConflictId id) {
+        return findConflict(firstSite, id)
+                .or(() -> findConflict(firstSite.getPeer(), id))
+                .orElseThrow(() ->
+                        new ApiException(ProblemCode.NOT_FOUND, "neither site holds the conflict record: id=" + id));
     }
 
     public Optional<ConflictRecord> findConflict(Site site, ConflictId id) {

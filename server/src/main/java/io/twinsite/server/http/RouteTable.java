@@ -21,7 +21,7 @@ final class RouteTable {
                 .toList();
     }
 
-    /** Returns one match for each method that {@code rawPath} supports. */
+    /** Returns one match for each method that {@code rawPath} supports. A literal path overrides a template. */
     List<Match> findMatches(String rawPath) {
         String[] segments = rawPath.split("/", -1);
         var matches = new ArrayList<Match>();
@@ -29,6 +29,9 @@ final class RouteTable {
             if (entry.templateSegments().length == segments.length) {
                 matchSegments(entry, segments).ifPresent(matches::add);
             }
+        }
+        if (matches.stream().anyMatch(match -> match.pathParameters().isEmpty())) {
+            matches.removeIf(match -> !match.pathParameters().isEmpty());
         }
         return matches;
     }
