@@ -5,17 +5,47 @@ interface Version {
   site: string;
 }
 
+// A winner's content is null if it was not recorded, and absent in the response of an older release.
+interface RecordedWrite {
+  version: Version;
+  deleted?: boolean | null;
+  body_base64?: string | null;
+  flags?: number | null;
+  attributes?: Record<string, unknown> | null;
+}
+
 interface Conflict {
-  key: string;
+  id: string;
   lost_at: string;
   detected_at: string;
-  loser: {
-    version: Version;
-    deleted: boolean;
-    body_base64: string | null;
-    body_discarded: boolean;
-    body_pending: boolean;
-  };
+  reason: string;
+  loser: RecordedWrite & { body_pending: boolean };
+  winner: RecordedWrite & { body_state?: string };
+}
+
+interface Metadata {
+  version: Version;
+  vector: Record<string, string>;
+  cas: string;
+  deleted: boolean;
+  locked: boolean;
+  attributes: Record<string, unknown>;
+}
+
+interface SiteView {
+  site: string;
+  leader: string;
+  metadata: Metadata | null;
+  lock_remaining_millis: number;
+  queued_write_count: number;
+}
+
+interface Explanation {
+  partition: number;
+  summary: string;
+  sites: SiteView[];
+  conflicts: Conflict[];
+  notes: string[];
 }
 
 interface ConflictPage {
@@ -67,7 +97,7 @@ interface SiteStatus {
   deferred_write_count: number;
   conflict_count: number;
   replication: ReplicationSummary;
-  clocks: { future_version_count: number | null };
+  clocks: { future_version_count: number | null } | null;
   nodes: NodeStatus[];
 }
 

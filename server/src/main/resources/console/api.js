@@ -1,14 +1,30 @@
 const TIMEOUT_MILLIS = 30_000;
 
+/** A response whose status is not 2xx. */
+export class HttpError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
 /**
- * Returns a 2xx or 404 response, and throws the problem's detail for any other.
+ * Returns a 2xx response, and throws an `HttpError` with the problem's detail for any other.
  * @param {string} path
+ * @param {RequestInit} options
  */
-export async function fetchResource(path) {
+export async function fetchResource(path, options = {}) {
+  const signals = [AbortSignal.timeout(TIMEOUT_MILLIS), ...(options.signal ? [options.signal] : [])];
   // fetch rejects a relative URL if the page's URL contains credentials; location.origin has none.
-  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
-  if (!response.ok && response.status !== 404) {
-    throw new Error((await response.json()).detail);
+  const response = await fetch(location.origin + path, { ...options, signal: AbortSignal.any(signals) });
+  if (!response.ok) {
+    // A proxy's error response need not be JSON.
+    const problem = await response.json().catch(() => null);
+    throw new HttpError(response.status, problem?.detail ?? `the request failed: status=${response.status}`);
   }
   return response;
 }
@@ -16,4 +32,28 @@ export async function fetchResource(path) {
 /** @param {string} path */
 export async function fetchJson(path) {
   return (await fetchResource(path)).json();
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} value
+ * @param {{source: string}} [context]
+ */
+function preserveNumber(name, value, context) {
+  if (typeof value !== "number") {
+    return value;
+  }
+  if (context === undefined) {
+    throw new Error(`this browser lacks JSON.rawJSON and could round a number: name=${name}`);
+  }
+  return String(value) === context.source ? value : JSON.rawJSON(context.source);
+}
+
+/**
+ * Like `fetchJson`, for a response with attributes: `JSON.stringify` reproduces each number as it was written.
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export async function fetchLosslessJson(path, options) {
+  return JSON.parse(await (await fetchResource(path, options)).text(), preserveNumber);
 }

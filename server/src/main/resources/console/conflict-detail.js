@@ -1,56 +1,80 @@
-import { fetchResource } from "./api.js";
-import { diffBodies } from "./diff.js";
-import { createElement } from "./dom.js";
-import { formatVersion } from "./format.js";
+import { createComparison, createPreview, createVersionLabel } from "./content.js";
+import { DELETED_CONTENT } from "./current-document.js";
+import { createDefinitions, createElement, createLink } from "./dom.js";
+import { formatTime, formatWrite } from "./format.js";
+import { createKeyLabel, formatDocumentRoute, formatKey, getConflictKey } from "./keys.js";
+import { RestorePanel } from "./restore.js";
+import { decodeBase64 } from "./text.js";
 
-const TAG_NAMES = { unchanged: "span", removed: "del", added: "ins" };
+/** @type {Record<string, string>} */
+const REASON_DESCRIPTIONS = {
+  other_site: "A concurrent write at the other site has a higher version.",
+  lock_holder: "The write was queued behind a lock, and the lock holder wrote the document.",
+  recovery: "A merge of the sites after a recovery dropped this version.",
+};
 
-/** @param {Conflict["loser"]} loser */
-function describeLoser(loser) {
-  const description = `− Losing ${loser.deleted ? "delete" : "write"}: ${formatVersion(loser.version)}`;
-  if (loser.body_discarded) {
-    return `${description} (body discarded)`;
+/**
+ * Returns null if the record lacks the content.
+ * @param {RecordedWrite} write
+ * @returns {Content | null}
+ */
+function decodeContent({ deleted, body_base64, flags, attributes }) {
+  if (deleted) {
+    return DELETED_CONTENT;
   }
-  return loser.body_pending ? `${description} (body not yet received)` : description;
+  return typeof body_base64 === "string" && typeof flags === "number" && attributes
+    ? { deleted: false, body: decodeBase64(body_base64), flags, attributes }
+    : null;
 }
 
-/** @param {Response} metadataResponse */
-async function describeCurrentDocument(metadataResponse) {
-  if (!metadataResponse.ok) {
-    return "+ Current document: none";
-  }
-  const metadata = await metadataResponse.json();
-  return `+ Current ${metadata.deleted ? "tombstone" : "document"}: ${formatVersion(metadata.version)}`;
+/** @param {Conflict["loser"]} loser */
+function describeMissingLoser(loser) {
+  return loser.body_pending
+    ? "The loser's body has yet to cross the link."
+    : "The loser's body was discarded, because an outage exceeded the backlog's disk budget.";
+}
+
+/** @param {Conflict["winner"]} winner */
+function describeMissingWinner(winner) {
+  return winner.body_state === "unavailable"
+    ? "The winner's content is unavailable."
+    : "The winner's content was not recorded.";
 }
 
 /**
- * Returns the elements that compare the losing write with this site's current document.
+ * Compares the loser with the recorded winner, or shows the one that the record has.
  * @param {Conflict} conflict
+ * @param {Content | null} loserContent
+ * @param {Content | null} winnerContent
  */
-export async function createConflictDetail({ key, loser }) {
-  // Browsers resolve dot segments even when they are percent-encoded, and JSON replaces bytes that are not UTF-8.
-  if (key === "." || key === ".." || key.includes("\uFFFD")) {
-    throw new Error("a browser cannot request this key; read it through the KV port");
+function createContentView({ loser, winner }, loserContent, winnerContent) {
+  if (loserContent && winnerContent) {
+    return createComparison(loserContent, winnerContent);
   }
-  const path = `/v1/documents/${encodeURIComponent(key)}`;
-  const [bodyResponse, metadataResponse] = await Promise.all([fetchResource(path), fetchResource(`${path}/metadata`)]);
-  const currentBody = bodyResponse.ok ? new Uint8Array(await bodyResponse.arrayBuffer()) : new Uint8Array();
-  const loserBody = Uint8Array.from(atob(loser.body_base64 ?? ""), (character) => character.charCodeAt(0));
-  const { lines, isTruncated } = diffBodies(loserBody, currentBody);
-  const summary = createElement(
-    "div",
-    "conflict-summary",
-    createElement("h3", "", key),
-    createElement("p", "error", describeLoser(loser)),
-    createElement("p", "ok", await describeCurrentDocument(metadataResponse)),
-  );
-  if (isTruncated) {
-    summary.append(
-      createElement("p", "warning", "The bodies are too large to show whole; the diff covers their first part."),
-    );
-  }
+  const content = loserContent ?? winnerContent;
+  const sentences = [
+    loserContent ? "" : describeMissingLoser(loser),
+    winnerContent ? "" : describeMissingWinner(winner),
+    content ? `Only the ${loserContent ? "loser" : "winner"} is shown.` : "",
+  ];
+  return [createElement("p", "warning", sentences.join(" ")), ...(content ? createPreview(content) : [])];
+}
+
+/** @param {Conflict} conflict */
+export function createConflictDetail(conflict) {
+  const key = getConflictKey(conflict);
+  const loserContent = decodeContent(conflict.loser);
+  const winnerContent = decodeContent(conflict.winner);
   return [
-    summary,
-    createElement("pre", "diff", ...lines.map((line) => createElement(TAG_NAMES[line.kind], "", line.text))),
+    createDefinitions("properties", {
+      Key: createLink(formatDocumentRoute(key), createKeyLabel(formatKey(key))),
+      ID: createElement("code", "conflict-id", conflict.id),
+      Reason: REASON_DESCRIPTIONS[conflict.reason] ?? conflict.reason,
+      Detected: `${formatTime(conflict.detected_at)} UTC at ${conflict.lost_at}`,
+    }),
+    createVersionLabel("removed", "Loser", formatWrite(conflict.loser), loserContent),
+    createVersionLabel("added", "Winner", formatWrite(conflict.winner), winnerContent),
+    ...createContentView(conflict, loserContent, winnerContent),
+    ...(loserContent ? [new RestorePanel(conflict, loserContent).element] : []),
   ];
 }

@@ -1,81 +1,111 @@
-import { fetchJson } from "./api.js";
+// The view that searches the conflict logs and shows the selected record.
+import { fetchLosslessJson } from "./api.js";
 import { createConflictDetail } from "./conflict-detail.js";
-import { createElement, createRow, getElement, renderMessages } from "./dom.js";
+import { createConflictRows, createConflictTable } from "./conflict-table.js";
+import { createButton, createElement, createMessages, getElement } from "./dom.js";
 import { formatTime } from "./format.js";
+import { Loader } from "./loader.js";
+import { formatQuery, formatRoute, getRoute, openRoute } from "./routes.js";
 
 const PAGE_SIZE = 50;
 
-const filterForm = /** @type {HTMLFormElement} */ (getElement("conflict-filter"));
-const rows = getElement("conflict-rows");
-const moreButton = getElement("conflict-more");
+const filterForm = getElement("conflict-filter");
+const filterInputs = /** @type {HTMLInputElement[]} */ ([...filterForm.querySelectorAll("[name]")]);
+const rows = createElement("tbody", "");
+const notes = getElement("conflict-notes");
+const detail = getElement("conflict-detail");
+const pageLoader = new Loader(getElement("conflict-progress"));
+const detailLoader = new Loader(detail);
 
-// A response to any other query is stale and is dropped.
-let currentQuery = new URLSearchParams();
+/** @type {string | null} The query whose results `rows` holds. Selecting a record does not repeat it. */
+let listedQuery = null;
+
+function markSelectedRow() {
+  const { id } = getRoute().parameters;
+  for (const row of rows.querySelectorAll("tr")) {
+    row.ariaCurrent = String(row.dataset.conflictId === id);
+  }
+}
 
 /**
- * @param {HTMLElement} row
- * @param {Conflict} conflict
+ * Returns the first page after `cursor` that has records or is the last.
+ * @param {RouteParameters} filter
+ * @param {string} cursor
+ * @param {AbortSignal} signal
+ * @returns {Promise<ConflictPage>}
  */
-async function selectConflict(row, conflict) {
-  rows.querySelector(".selected")?.classList.remove("selected");
-  row.classList.add("selected");
-  const detail = await createConflictDetail(conflict).catch((error) => [
-    createElement("p", "placeholder", String(error)),
-  ]);
-  if (row.classList.contains("selected")) {
-    getElement("conflict-detail").replaceChildren(...detail);
+async function fetchPage(filter, cursor, signal) {
+  const query = formatQuery({ ...filter, limit: String(PAGE_SIZE), cursor });
+  /** @type {ConflictPage} */
+  const page = await fetchLosslessJson(`/v1/conflicts?${query}`, { signal });
+  return page.conflicts.length === 0 && page.next_cursor !== null ? fetchPage(filter, page.next_cursor, signal) : page;
+}
+
+/** @param {ConflictPage} lastPage */
+function describeResults(lastPage) {
+  const count = rows.childElementCount;
+  const sentence = `${count} ${count === 1 ? "record" : "records"} as of ${formatTime(Date.now())} UTC.`;
+  if (lastPage.notes.length === 0) {
+    return count === 0 ? "No conflicts match." : sentence;
   }
+  return count === 0 ? "It is unknown whether conflicts match." : `${sentence} Others may be missing.`;
 }
 
-/** @param {Conflict} conflict */
-function createConflictRow(conflict) {
-  const origin = conflict.loser.version.site;
-  const row = createRow("td", [
-    createElement("button", "", conflict.key),
-    createElement("span", origin, origin),
-    createElement("span", conflict.lost_at, conflict.lost_at),
-    formatTime(conflict.detected_at),
-  ]);
-  row.onclick = () => selectConflict(row, conflict);
-  return row;
+/**
+ * @param {RouteParameters} filter
+ * @param {string} cursor
+ */
+function appendPage(filter, cursor) {
+  pageLoader.loadContent("Searching…", async (signal) => {
+    const page = await fetchPage(filter, cursor, signal);
+    signal.throwIfAborted();
+    rows.append(...createConflictRows(page.conflicts, filter));
+    notes.replaceChildren(...createMessages(page.notes));
+    markSelectedRow();
+    const nextCursor = page.next_cursor;
+    return [
+      nextCursor === null
+        ? createElement("p", "muted", describeResults(page))
+        : createButton("Load more", () => appendPage(filter, nextCursor)),
+    ];
+  });
 }
 
-/** @param {URLSearchParams} query */
-async function appendPage(query) {
-  moreButton.hidden = true;
-  getElement("conflict-empty").hidden = true;
-  try {
-    /** @type {ConflictPage} */
-    const page = await fetchJson(`/v1/conflicts?${query}`);
-    if (query === currentQuery) {
-      rows.append(...page.conflicts.map(createConflictRow));
-      renderMessages("conflict-notes", page.notes);
-      query.set("cursor", page.next_cursor ?? "");
-      moreButton.hidden = page.next_cursor === null;
-      const isComplete = page.next_cursor === null && page.notes.length === 0;
-      getElement("conflict-empty").hidden = rows.childElementCount > 0 || !isComplete;
-    }
-  } catch (error) {
-    renderMessages("conflict-notes", [String(error)]);
+/** @param {string | undefined} id */
+function showDetail(id) {
+  if (!id) {
+    detailLoader.showContent(createElement("p", "placeholder", "Select a key to compare the loser with the winner."));
+    return;
   }
-}
-
-function searchConflicts() {
-  currentQuery = new URLSearchParams({ scope: "all", limit: String(PAGE_SIZE) });
-  for (const [name, value] of new FormData(filterForm)) {
-    if (value !== "") {
-      currentQuery.set(name, String(value));
-    }
+  // In the narrow layout the detail is below the list.
+  if (detail.offsetLeft === getElement("conflict-list").offsetLeft) {
+    detail.scrollIntoView();
   }
-  rows.replaceChildren();
-  appendPage(currentQuery);
+  detailLoader.loadContent("Reading the record…", async (signal) =>
+    createConflictDetail(await fetchLosslessJson(`/v1/conflicts/${encodeURIComponent(id)}`, { signal })),
+  );
 }
 
-export function startConflictBrowser() {
-  filterForm.onsubmit = (event) => {
-    event.preventDefault();
-    searchConflicts();
-  };
-  moreButton.onclick = () => appendPage(currentQuery);
-  searchConflicts();
+/**
+ * @param {RouteParameters} parameters
+ * @param {boolean} wasVisible whether the previous route had this view too
+ */
+export function showConflicts(parameters, wasVisible) {
+  const filter = Object.fromEntries(filterInputs.map(({ name }) => [name, parameters[name]]));
+  if (!wasVisible || formatQuery(filter) !== listedQuery) {
+    listedQuery = formatQuery(filter);
+    filterInputs.forEach((input) => (input.value = filter[input.name] ?? ""));
+    rows.replaceChildren();
+    notes.replaceChildren();
+    appendPage(filter, "");
+  }
+  markSelectedRow();
+  showDetail(parameters.id);
 }
+
+getElement("conflict-list").prepend(createConflictTable(rows));
+filterForm.addEventListener("submit", (event) => {
+  event.preventDefault();
+  listedQuery = null;
+  openRoute(formatRoute("conflicts", Object.fromEntries(filterInputs.map(({ name, value }) => [name, value]))));
+});

@@ -40,9 +40,37 @@ export function getElement(id) {
 }
 
 /**
- * @param {string} listId
- * @param {string[]} messages
+ * @param {string} label
+ * @param {() => unknown} handleClick
  */
-export function renderMessages(listId, messages) {
-  getElement(listId).replaceChildren(...messages.map((message) => createElement("li", "", message)));
+export function createButton(label, handleClick) {
+  const button = createElement("button", "", label);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+/**
+ * @param {string} route a result of `formatRoute`
+ * @param {Node | string} label
+ */
+export function createLink(route, label) {
+  const link = createElement("a", "", label);
+  link.setAttribute("href", route);
+  return link;
+}
+
+/**
+ * @param {string} className
+ * @param {Record<string, Node | string>} valuesByLabel
+ */
+export function createDefinitions(className, valuesByLabel) {
+  const items = Object.entries(valuesByLabel).map(([label, value]) =>
+    createElement("div", "", createElement("dt", "", label), createElement("dd", "", value)),
+  );
+  return createElement("dl", className, ...items);
+}
+
+/** @param {string[]} messages */
+export function createMessages(messages) {
+  return messages.map((message) => createElement("li", "", message));
 }

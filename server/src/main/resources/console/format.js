@@ -57,7 +57,11 @@ export function formatTime(time) {
   return new Date(time).toISOString().replace("T", " ").replace("Z", "");
 }
 
-/** @param {Version} version */
-export function formatVersion(version) {
-  return `${version.site}, ${formatTime(Number(BigInt(version.timestamp) / 1_000_000n))} UTC`;
+/** @param {{version: Version, deleted?: boolean | null}} write */
+export function formatWrite({ version, deleted }) {
+  if (version.timestamp === "0") {
+    return "delete whose tombstone was purged";
+  }
+  const time = formatTime(Number(BigInt(version.timestamp) / 1_000_000n));
+  return `${deleted ? "delete" : "write"} at ${version.site}, ${time} UTC`;
 }

@@ -1,5 +1,6 @@
 import { createElement, getElement } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
+import { setIdentity, updateChildren } from "./reconcile.js";
 
 // A value's level is the number of thresholds that it reaches.
 const COUNT_SCALE = { thresholds: [1, 100, 1000, 10_000], formatValue: formatCount };
@@ -34,21 +35,24 @@ function renderLegend(metric) {
     ...thresholds.map((threshold, index) => [`level-${index + 1}`, `≥ ${formatValue(threshold)}`]),
     ["leaderless", "not serving"],
   ];
-  getElement("heat-map-legend").replaceChildren(
-    ...entries.map(([className, label]) => createElement("span", "", createElement("i", `cell ${className}`), label)),
+  updateChildren(
+    getElement("heat-map-legend"),
+    entries.map(([className, label]) => createElement("span", "", createElement("i", `cell ${className}`), label)),
   );
 }
 
 /** @param {PartitionSummary[]} partitions */
 export function renderHeatMaps(partitions) {
   const metric = /** @type {keyof SCALES} */ (metricSelect.value);
-  const heatMaps = [...Map.groupBy(partitions, (partition) => partition.site)].map(([site, sitePartitions]) => {
+  const partitionsBySite = [...Map.groupBy(partitions, (partition) => partition.site)];
+  const heatMaps = partitionsBySite.map(([site, sitePartitions]) => {
     const grid = createElement("div", "heat-map", ...sitePartitions.map((partition) => createCell(partition, metric)));
-    const columnCount = Math.max(MIN_COLUMN_COUNT, 2 * Math.ceil(Math.sqrt(sitePartitions.length)));
-    grid.style.setProperty("--column-count", String(columnCount));
-    return createElement("div", "", createElement("h3", site, site), grid);
+    return setIdentity(createElement("div", "", createElement("h3", site, site), grid), site);
   });
-  getElement("heat-maps").replaceChildren(...heatMaps);
+  const columnCounts = partitionsBySite.map(([, { length }]) => 2 * Math.ceil(Math.sqrt(length)));
+  const container = getElement("heat-maps");
+  container.style.setProperty("--column-count", String(Math.max(MIN_COLUMN_COUNT, ...columnCounts)));
+  updateChildren(container, heatMaps);
   renderLegend(metric);
   metricSelect.onchange = () => renderHeatMaps(partitions);
 }

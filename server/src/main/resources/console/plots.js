@@ -1,5 +1,6 @@
 import { createElement, createSvgElement, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatFigure } from "./format.js";
+import { updateChildren } from "./reconcile.js";
 
 /**
  * @typedef {object} Plot
@@ -16,6 +17,7 @@ const PLOTS = [
 ];
 const MIN_WINDOW_MILLIS = 60_000;
 const MAX_WINDOW_MILLIS = 600_000;
+const MAX_SAMPLE_GAP_MILLIS = 6000;
 const AREA = { left: 54, right: 416, top: 8, bottom: 108 };
 const VIEW_BOX = "0 0 420 128";
 
@@ -57,7 +59,7 @@ function createAxes(plot, maximum, windowMillis) {
 }
 
 /**
- * Returns the SVG path of one site's samples, with a gap wherever its figures were incomplete.
+ * Returns the SVG path of one site's samples, with a gap wherever its figures were incomplete or not polled.
  * @param {Plot} plot
  * @param {number} siteIndex
  * @param {number} maximum
@@ -66,15 +68,15 @@ function createAxes(plot, maximum, windowMillis) {
 function computePath(plot, siteIndex, maximum, windowMillis) {
   const endMillis = samples[samples.length - 1].timeMillis;
   let path = "";
-  let isContinuous = false;
+  let previousKnownMillis = -Infinity;
   for (const { timeMillis, streams } of samples) {
     const isKnown = streams[siteIndex].complete;
     if (isKnown) {
       const x = AREA.right - ((endMillis - timeMillis) / windowMillis) * (AREA.right - AREA.left);
       const y = AREA.bottom - (streams[siteIndex][plot.field] / maximum) * (AREA.bottom - AREA.top);
-      path += isContinuous ? `L${x} ${y}` : `M${x} ${y}h0`;
+      path += timeMillis - previousKnownMillis <= MAX_SAMPLE_GAP_MILLIS ? `L${x} ${y}` : `M${x} ${y}h0`;
     }
-    isContinuous = isKnown;
+    previousKnownMillis = isKnown ? timeMillis : -Infinity;
   }
   return path;
 }
@@ -119,5 +121,8 @@ export function renderPlots(sites) {
   samples = samples.filter((sample) => timeMillis - sample.timeMillis <= MAX_WINDOW_MILLIS);
   samples.push({ timeMillis, streams: sites.map((site) => site.replication) });
   const windowMillis = Math.max(MIN_WINDOW_MILLIS, timeMillis - samples[0].timeMillis);
-  getElement("plots").replaceChildren(...PLOTS.map((plot) => createPlotCard(plot, sites, windowMillis)));
+  updateChildren(
+    getElement("plots"),
+    PLOTS.map((plot) => createPlotCard(plot, sites, windowMillis)),
+  );
 }

@@ -1,5 +1,6 @@
-import { createElement, createRow, getElement } from "./dom.js";
+import { createDefinitions, createElement, createRow, getElement } from "./dom.js";
 import { formatBytes, formatDuration, formatFigure } from "./format.js";
+import { setIdentity, updateChildren } from "./reconcile.js";
 
 const LINK_STATE_CLASSES = {
   connected: "ok",
@@ -8,37 +9,43 @@ const LINK_STATE_CLASSES = {
   stalled: "error",
   unknown: "muted",
 };
-
-/** @param {Record<string, string>} valuesByLabel */
-function createStatistics(valuesByLabel) {
-  const items = Object.entries(valuesByLabel).map(([label, value]) =>
-    createElement("div", "", createElement("dt", "", label), createElement("dd", "", value)),
-  );
-  return createElement("dl", "statistics", ...items);
-}
+const NODE_STATE_CLASSES = { up: "ok", recovering: "warning", damaged: "error", unreachable: "error" };
+const MAX_NAMED_NODE_COUNT = 6;
 
 /** @param {NodeStatus} node */
-function createNodeState(node) {
-  if (node.integrity && node.integrity.damaged_record_count + node.integrity.damaged_replica_count > 0) {
-    return createElement("span", "error", "damaged");
+function getNodeState(node) {
+  if (!node.reachable) {
+    return "unreachable";
   }
-  return node.recovering_replica_count > 0
-    ? createElement("span", "warning", "recovering")
-    : createElement("span", "ok", "up");
+  if (node.integrity && node.integrity.damaged_record_count + node.integrity.damaged_replica_count > 0) {
+    return "damaged";
+  }
+  return node.recovering_replica_count > 0 ? "recovering" : "up";
 }
 
 /** @param {NodeStatus} node */
 function createNodeRow(node) {
-  if (!node.reachable) {
-    return createRow("td", [node.name, createElement("span", "error", "unreachable"), "", "", ""]);
-  }
-  return createRow("td", [
-    node.name,
-    createNodeState(node),
-    String(node.leader_count),
-    formatBytes(node.disk_free_bytes),
-    formatDuration(node.uptime_millis),
-  ]);
+  const state = getNodeState(node);
+  const figures = node.reachable
+    ? [String(node.leader_count), formatBytes(node.disk_free_bytes), formatDuration(node.uptime_millis)]
+    : ["", "", ""];
+  const row = createRow("td", [node.name, createElement("span", NODE_STATE_CLASSES[state], state), ...figures]);
+  return setIdentity(row, node.name);
+}
+
+/**
+ * Counts the nodes in each state and names those that are not up, whose rows may be scrolled out of view.
+ * @param {NodeStatus[]} nodes
+ */
+function createNodeSummary(nodes) {
+  const items = Object.entries(NODE_STATE_CLASSES).flatMap(([state, className]) => {
+    const names = nodes.filter((node) => getNodeState(node) === state).map((node) => node.name);
+    const shownNames = names.length > MAX_NAMED_NODE_COUNT ? [...names.slice(0, MAX_NAMED_NODE_COUNT), "…"] : names;
+    const description = state === "up" ? `of ${nodes.length} nodes up` : `${state}: ${shownNames.join(", ")}`;
+    const item = createElement("span", className, `${names.length} ${description}`);
+    return names.length === 0 ? [] : [setIdentity(item, state)];
+  });
+  return createElement("p", "actions node-summary", ...items);
 }
 
 /** @param {SiteStatus} site */
@@ -57,20 +64,22 @@ function createSiteCard(site) {
       createElement("p", "placeholder", "No node of this site answers. The site may still serve its own clients."),
     );
   }
-  const statistics = createStatistics({
+  const statistics = createDefinitions("statistics", {
     Documents: formatFigure(site, site.document_count),
     Locks: formatFigure(site, site.lock_count),
     "Deferred writes": formatFigure(site, site.deferred_write_count),
     Conflicts: formatFigure(site, site.conflict_count),
-    "Future versions": formatFigure(site, site.clocks.future_version_count),
+    "Future versions": formatFigure(site, site.clocks?.future_version_count ?? null),
   });
   const table = createElement(
     "table",
     "",
-    createRow("th", ["Node", "State", "Leads", "Disk free", "Uptime"]),
-    ...site.nodes.map(createNodeRow),
+    createElement("thead", "", createRow("th", ["Node", "State", "Leads", "Disk free", "Uptime"])),
+    createElement("tbody", "", ...site.nodes.map(createNodeRow)),
   );
-  return createElement("section", "card", header, statistics, createElement("div", "scroll-area", table));
+  const scrollArea = createElement("div", "scroll-area", table);
+  Object.assign(scrollArea, { tabIndex: 0, role: "region", ariaLabel: `Nodes of ${site.name}` });
+  return createElement("section", "card", header, statistics, createNodeSummary(site.nodes), scrollArea);
 }
 
 /**
@@ -96,7 +105,7 @@ function createStreamSummary(source, target) {
     createElement("h2", source.name, `${source.name} → ${target.name}`),
     createElement("span", `badge ${LINK_STATE_CLASSES[stream.link_state]}`, stream.link_state),
   );
-  const statistics = createStatistics({
+  const statistics = createDefinitions("statistics", {
     Lag: formatFigure(source, stream.lag_millis, formatDuration),
     Backlog: formatFigure(source, stream.backlog_count),
     "Drains in": stream.drain_seconds === 0 ? "caught up" : formatEstimate(stream, stream.drain_seconds),
@@ -116,5 +125,5 @@ export function renderSites([east, west]) {
     ...createStreamSummary(west, east),
     createElement("p", "muted", `Clock skew between the sites: ${skew}`),
   );
-  getElement("sites").replaceChildren(createSiteCard(east), link, createSiteCard(west));
+  updateChildren(getElement("sites"), [createSiteCard(east), link, createSiteCard(west)]);
 }

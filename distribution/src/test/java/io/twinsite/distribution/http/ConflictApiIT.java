@@ -67,7 +67,8 @@ class ConflictApiIT {
     @Test
     void returnsRecordByIdAtEitherSite() {
         createConflicts(CLUSTER, List.of("by-id"), "older", "newer");
-        ConflictJson expectedConflict = listConflicts(west, Map.of("key", "by-id")).getFirst();
+        ConflictJson expectedConflict =
+                listConflicts(west, Map.of("key", "by-id")).getFirst();
 
         for (ApiClient client : List.of(east, west)) {
             assertThat(client.fetchJson(ApiRequest.get(ApiPaths.CONFLICT, expectedConflict.id()), ConflictJson.class))

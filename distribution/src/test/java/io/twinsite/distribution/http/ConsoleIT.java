@@ -5,140 +5,220 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.ClusterFile;
-import java.io.File;
+import io.twinsite.protocol.http.ApiHeaders;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ConflictPage;
+import io.twinsite.protocol.http.LockResult;
+import io.twinsite.tools.api.ApiRequest;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.logging.Level;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Keys;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** Drives the web console in headless Chromium. */
-@EnabledIf(value = "isBrowserInstalled", disabledReason = "chromium and chromedriver must be on PATH")
+@EnabledIf(value = Browser.INSTALLED_CONDITION, disabledReason = Browser.DISABLED_REASON)
 class ConsoleIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
-    private static ChromeDriver browser;
+
+    @AutoClose
+    private static Browser browser;
 
     @BeforeAll
     static void startBrowser() {
-        var options = new ChromeOptions()
-                .setBinary(findProgram("chromium").orElseThrow())
-                .addArguments(
-                        "--headless",
-                        "--disable-gpu",
-                        "--disable-quic",
-                        "--no-first-run",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--disable-sync",
-                        "--disable-dev-shm-usage",
-                        "--window-size=1400,1400",
-                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
-        }
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(findProgram("chromedriver").orElseThrow())
-                        .build(),
-                options);
-    }
-
-    @AfterAll
-    static void stopBrowser() {
-        browser.quit();
+        browser = new Browser();
     }
 
     @Test
-    void diffsLoserAgainstCurrentDocumentAndKeepsMarkupAsText() {
+    void diffsLoserAgainstRecordedWinnerAndKeepsMarkupAsText() {
         String bodyTemplate = "{\"note\":\"" + MARKUP + "\",\"seal\":%s}";
         ApiAssertions.createConflicts(
                 CLUSTER,
                 List.of("other", MARKUP),
                 bodyTemplate.formatted("9007199254740992"),
                 bodyTemplate.formatted("9007199254740993"));
-        openConsole();
+        CLUSTER.putDocument("east", MARKUP, bodyTemplate.formatted("3"));
+        openConsole("#conflicts");
 
-        browser.findElement(By.name("key_prefix")).sendKeys("<img", Keys.ENTER);
-        Conditions.waitUntilAsserted(
-                () -> assertThat(readTexts("#conflict-rows button")).containsExactly(MARKUP));
-        browser.findElement(By.cssSelector("#conflict-rows button")).click();
+        browser.submitInput("[name=key_prefix]", "<img");
+        browser.waitForTexts("#conflict-list .key", MARKUP);
+        browser.findElement(By.cssSelector("#conflict-list a")).click();
+        browser.navigate().refresh();
 
-        Conditions.waitUntilAsserted(
-                () -> assertThat(readTexts(".diff del")).containsExactly("\"seal\": 9007199254740992"));
-        assertThat(readTexts(".diff ins")).containsExactly("\"seal\": 9007199254740993");
-        assertThat(readTexts(".diff span")).contains("\"note\": \"" + MARKUP + "\",");
-        assertThat(readTexts("main img")).isEmpty();
+        browser.waitForTexts("#conflict-list .key, .diff del", MARKUP, "\"seal\": 9007199254740992");
+        assertThat(browser.readTexts(".conflict-id")).containsExactly(getConflictId(MARKUP));
+        assertThat(browser.readTexts(".diff ins")).containsExactly("\"seal\": 9007199254740993");
+        assertThat(browser.readTexts(".diff span")).contains("\"note\": \"" + MARKUP + "\",");
+        assertThat(browser.readTexts("main img")).isEmpty();
         assertThat(browser.manage().logs().get(LogType.BROWSER))
                 .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
     }
 
     @Test
-    void showsBothSitesAndThenStalledLink() {
-        openConsole();
+    void findsDifferencesInFlagsAndAttributesOfIdenticalBodies() {
+        CLUSTER.getLink().cutLink();
+        putSealedDocument("east", "1", "9007199254740992");
+        putSealedDocument("west", "2", "9007199254740993");
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+
+        openConsole("#conflicts?id=" + getConflictId("sealed"));
+
+        browser.waitForTexts(".comparison-summary", "The versions differ in flags and attributes.");
+        assertThat(browser.readTexts(".diff del")).containsExactly("0x00000001", "\"seal\": 9007199254740992");
+        assertThat(browser.readTexts(".diff ins")).containsExactly("0x00000002", "\"seal\": 9007199254740993");
+    }
+
+    @Test
+    void restoresOnlyOverPreviewedVersionAndOffersItForDownload(@TempDir Path downloadDirectory) {
+        browser.executeCdpCommand(
+                "Browser.setDownloadBehavior",
+                Map.of("behavior", "allow", "downloadPath", downloadDirectory.toString()));
+        ApiAssertions.createConflicts(CLUSTER, List.of("restored"), "1", "2");
+        openConsole("#conflicts?id=" + getConflictId("restored"));
+        browser.clickButton("Preview restore");
+        browser.waitForSubstring(".restore", "the restore replaces the winner");
+
+        CLUSTER.putDocument("east", "restored", "3");
+        browser.clickButton("Restore the loser");
+        browser.waitForSubstring(".failure", "The restore was refused: the document has changed");
+        CLUSTER.assertDocument("east", "restored", "3");
+
+        browser.clickButton("Preview restore");
+        browser.waitForTexts(".restore :is(del, ins)", "3", "1");
+        browser.waitForSubstring(".restore .warning", "not the winner");
+        browser.clickButton("Restore the loser");
+        browser.waitForSubstring(".restore .ok", "Restored");
+        CLUSTER.waitForDocument("west", "restored", "1");
+
+        browser.clickButton("Download body");
         Conditions.waitUntilAsserted(
-                () -> assertThat(readTexts(".heat-map .cell")).hasSize(32));
-        assertThat(readTexts(".plot path")).hasSize(6);
+                () -> assertThat(downloadDirectory.resolve("replaced.body")).hasContent("3"));
+    }
+
+    @Test
+    void explainsLockQueueAndDisagreementAndThenConflict() {
+        String key = "a/b?c#d&e=f+g %é " + MARKUP;
+        CLUSTER.putDocument("east", key, "1");
+        CLUSTER.waitForDocument("west", key, "1");
+        openConsole("#document");
+        browser.submitInput("#document-key", key);
+        browser.waitForSubstring("#explanation", "Both sites hold");
+        assertThat(browser.readTexts(".differing")).isEmpty();
+
+        LockResult lock = CLUSTER.getClient("west").fetchJson(ApiRequest.post(ApiPaths.LOCK, key), LockResult.class);
+        CLUSTER.putDocument("east", key, "2");
+        Conditions.waitUntilAsserted(() -> {
+            browser.navigate().refresh();
+            browser.waitForTexts("#explanation h3 .key", key);
+            assertThat(readSiteValues("Queued writes")).containsExactly("0", "1");
+        });
+        assertThat(readSiteValues("Lock").getLast()).startsWith("held, expires in");
+        assertThat(browser.readTexts(".differing th")).contains("Timestamp ≠");
+        assertThat(browser.readTexts(".comparison-summary").getFirst()).startsWith("The sites differ");
+
+        sendWrite(
+                "west",
+                ApiRequest.put(ApiPaths.DOCUMENT, key)
+                        .setHeader(ApiHeaders.LOCK_TOKEN, lock.token())
+                        .setBody("3"));
+        CLUSTER.assertSitesIdentical();
+        browser.clickButton("Refresh");
+        browser.waitForTexts("#explanation .conflict-table .key", key);
+        browser.clickButton("Show body");
+        browser.waitForTexts(".document-content .diff:last-child", "3");
+        browser.findElement(By.cssSelector("#explanation .conflict-table a")).click();
+        browser.waitForTexts("#conflict-detail :is(del, ins)", "2", "3");
+        assertThat(browser.readTexts("main img")).isEmpty();
+    }
+
+    @Test
+    void explainsUnreachableSiteAsUnknown() {
+        CLUSTER.getLink().cutLink();
+
+        openConsole("#document?key=absent");
+
+        browser.waitForSubstring("#explanation", "It is unknown whether the key has records.");
+        assertThat(readSiteValues("State")).containsExactly("absent", "unknown");
+        assertThat(browser.readTexts(".site-table td:last-child")).containsOnly("unknown");
+    }
+
+    @Test
+    void showsBothSitesAndThenStalledLink() {
+        openConsole("");
+        Conditions.waitUntilAsserted(
+                () -> assertThat(browser.readTexts(".heat-map .cell")).hasSize(32));
+        assertThat(browser.readTexts(".plot path")).hasSize(6);
 
         CLUSTER.getLink().cutLink();
         CLUSTER.putDocument("east", "stalled", "{}");
 
         Conditions.waitUntilAsserted(() -> {
-            assertThat(readTexts(".badge")).contains("degraded", "stalled", "unreachable");
-            assertThat(readTexts(".heat-map :is(.level-3, .level-4)")).hasSize(1);
+            assertThat(browser.readTexts(".badge")).contains("degraded", "stalled", "unreachable");
+            assertThat(browser.readTexts(".heat-map :is(.level-3, .level-4)")).hasSize(1);
         });
     }
 
     @Test
     void showsUnknownFiguresOfSiteWithoutQuorumAndThenHungNode() {
-        openConsole();
+        openConsole("");
 
         CLUSTER.getNode("east-2").kill();
         CLUSTER.getNode("east-3").kill();
-        Conditions.waitUntilAsserted(
-                () -> assertThat(readTexts("#sites .card:first-child dd")).containsOnly("unknown"));
+        Conditions.waitUntilAsserted(() ->
+                assertThat(browser.readTexts("#sites .card:first-child dd")).containsOnly("unknown"));
         CLUSTER.getNode("east-1").pause();
 
-        Conditions.waitUntilAsserted(() ->
-                assertThat(readTexts("#alerts")).singleElement().asString().endsWith("The node does not answer."));
+        Conditions.waitUntilAsserted(() -> assertThat(browser.readTexts("#alerts li:first-child"))
+                .singleElement()
+                .asString()
+                .endsWith("The node does not answer."));
     }
 
-    private static void openConsole() {
+    private static void putSealedDocument(String site, String flags, String seal) {
+        sendWrite(
+                site,
+                ApiRequest.put(ApiPaths.DOCUMENT, "sealed")
+                        .setHeader(ApiHeaders.DOCUMENT_FLAGS, flags)
+                        .setBody("{}"));
+        sendWrite(site, ApiRequest.put(ApiPaths.ATTRIBUTE, "sealed", "seal").setBody(seal));
+    }
+
+    private static void sendWrite(String site, ApiRequest request) {
+        assertThat(CLUSTER.getClient(site).sendRequest(request).statusCode()).isEqualTo(200);
+    }
+
+    private static String getConflictId(String key) {
+        return CLUSTER.getClient("east")
+                .fetchJson(ApiRequest.get(ApiPaths.CONFLICTS).setParameter("key", key), ConflictPage.class)
+                .conflicts()
+                .getLast()
+                .id();
+    }
+
+    private static List<String> readSiteValues(String label) {
+        List<String> cells = browser.readTexts(".site-table :is(th, td)");
+        int labelIndex = cells.indexOf(label);
+        return cells.subList(labelIndex + 1, labelIndex + 3);
+    }
+
+    private static void openConsole(String route) {
+        // A change of the fragment alone would keep the previous test's page. Reading the log clears it.
+        browser.get("about:blank");
+        browser.manage().logs().get(LogType.BROWSER);
         ClusterFile cluster = CLUSTER.getClusterFile();
         String authority =
                 cluster.sites().getFirst().nodes().getFirst().httpUrl().getAuthority();
-        browser.get("http://%s:%s@%s/".formatted(cluster.username(), cluster.password(), authority));
-    }
-
-    // One script reads all elements, because the page replaces them on every poll.
-    private static List<String> readTexts(String selector) {
-        var texts = (List<?>) browser.executeScript(
-                "return Array.from(document.querySelectorAll(arguments[0]), node => node.textContent.trim())",
-                selector);
-        return texts.stream().map(String.class::cast).toList();
-    }
-
-    static boolean isBrowserInstalled() {
-        return findProgram("chromium").isPresent()
-                && findProgram("chromedriver").isPresent();
-    }
-
-    private static Optional<File> findProgram(String name) {
-        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .map(directory -> new File(directory, name))
-                .filter(File::canExecute)
-                .findFirst();
+        browser.get("http://%s:%s@%s/".formatted(cluster.username(), cluster.password(), authority) + route);
     }
 }

@@ -1,6 +1,5 @@
 package io.twinsite.server.api;
 
-import io.twinsite.server.conflict.ConflictId;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.NodeClock;
@@ -13,6 +12,7 @@ import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.server.conflict.ConflictCursor;
+import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.conflict.ConflictQuery;
 import io.twinsite.server.http.ApiException;

@@ -1,11 +1,10 @@
 package io.twinsite.server.conflict;
 
-import io.twinsite.server.http.ApiException;
-import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
+import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.conflict.NodeConflicts.FindResult;
 import io.twinsite.server.conflict.NodeConflicts.ListQuery;
@@ -20,6 +19,7 @@ import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.http.ApiException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;

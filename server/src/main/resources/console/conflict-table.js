@@ -1,0 +1,33 @@
+import { createElement, createLink, createRow } from "./dom.js";
+import { formatTime } from "./format.js";
+import { createKeyLabel, formatKey, getConflictKey } from "./keys.js";
+import { formatRoute } from "./routes.js";
+
+/** @param {HTMLElement} tableBody */
+export function createConflictTable(tableBody) {
+  const header = createRow("th", ["Key", "Written at", "Lost at", "Reason", "Detected (UTC)"]);
+  return createElement("table", "conflict-table", createElement("thead", "", header), tableBody);
+}
+
+/**
+ * Returns rows that link to each conflict's detail within the search `filter`.
+ * @param {Conflict[]} conflicts
+ * @param {RouteParameters} filter
+ */
+export function createConflictRows(conflicts, filter) {
+  const keys = conflicts.map((conflict) => formatKey(getConflictKey(conflict)));
+  return conflicts.map((conflict, index) => {
+    const key = keys[index];
+    const adjacentKey = [...keys.slice(0, index).reverse(), ...keys].find((otherKey) => otherKey !== key);
+    const origin = conflict.loser.version.site;
+    const row = createRow("td", [
+      createLink(formatRoute("conflicts", { ...filter, id: conflict.id }), createKeyLabel(key, adjacentKey)),
+      createElement("span", origin, origin),
+      createElement("span", conflict.lost_at, conflict.lost_at),
+      conflict.reason.replaceAll("_", " "),
+      formatTime(conflict.detected_at),
+    ]);
+    row.dataset.conflictId = conflict.id;
+    return row;
+  });
+}

@@ -1,0 +1,45 @@
+import { fetchLosslessJson, fetchResource, HttpError } from "./api.js";
+import { formatDocumentPath } from "./keys.js";
+
+/** @type {Content} */
+export const DELETED_CONTENT = { deleted: true, body: new Uint8Array(), flags: 0, attributes: {} };
+
+/**
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @returns {Promise<Metadata | null>}
+ */
+async function fetchMetadata(path, signal) {
+  try {
+    return await fetchLosslessJson(`${path}/metadata`, { signal });
+  } catch (error) {
+    if (error instanceof HttpError && error.status === 404) {
+      return null;
+    }
+    throw error;
+  }
+}
+
+/**
+ * Reads one version of a document at this node's site. `content` omits site-local attributes.
+ * @param {Uint8Array} key
+ * @param {AbortSignal} signal
+ * @returns {Promise<CurrentDocument>}
+ */
+export async function fetchCurrentDocument(key, signal) {
+  const path = formatDocumentPath(key);
+  const metadata = await fetchMetadata(path, signal);
+  if (metadata === null || metadata.deleted) {
+    return { metadata, content: DELETED_CONTENT };
+  }
+  const response = await fetchResource(path, { signal, cache: "no-store" });
+  const body = new Uint8Array(await response.arrayBuffer());
+  // If-Match cannot tie the body to `metadata`, because every locked version has the same ETag.
+  const laterMetadata = await fetchMetadata(path, signal);
+  if (JSON.stringify(laterMetadata?.version) !== JSON.stringify(metadata.version)) {
+    throw new Error("the document changed while it was read");
+  }
+  const attributes = Object.fromEntries(Object.entries(metadata.attributes).filter(([name]) => !name.startsWith("_")));
+  const flags = Number(response.headers.get("Document-Flags"));
+  return { metadata, content: { deleted: false, body, flags, attributes } };
+}

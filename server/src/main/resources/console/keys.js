@@ -1,0 +1,60 @@
+// A key is up to 250 arbitrary bytes. The API's `key` fields replace bytes that are not UTF-8, so they are not used.
+import { createElement } from "./dom.js";
+import { formatRoute } from "./routes.js";
+import { decodeBase64, decodeUtf8, escapeInvisibleCharacters, formatHex, splitAtDifference } from "./text.js";
+
+const MIN_SHARED_LENGTH_TO_MARK = 32;
+
+/**
+ * A conflict's ID starts with its key in Base64.
+ * @param {Conflict} conflict
+ */
+export function getConflictKey(conflict) {
+  return decodeBase64(conflict.id.split(".")[0]);
+}
+
+/**
+ * Returns a different text for each key: backslashes, invisible characters and invalid bytes are escaped.
+ * @param {Uint8Array} key
+ */
+export function formatKey(key) {
+  const text = decodeUtf8(key);
+  const escapedText =
+    text === null
+      ? String.fromCharCode(...key).replace(/[^ -~]|\\/g, (_, index) => formatHex(key.slice(index, index + 1), "\\x"))
+      : escapeInvisibleCharacters(text.replaceAll("\\", "\\\\"));
+  return escapedText.replace(/^ | $/g, "\\u{20}");
+}
+
+/**
+ * Shows the whole key, and marks where it differs from `adjacentText` if the two look alike.
+ * @param {string} text a result of `formatKey`
+ * @param {string} adjacentText
+ */
+export function createKeyLabel(text, adjacentText = "") {
+  const [prefix, difference, suffix] = splitAtDifference(text, adjacentText);
+  return difference !== "" && prefix.length + suffix.length >= MIN_SHARED_LENGTH_TO_MARK
+    ? createElement("code", "key", prefix, createElement("mark", "", difference), suffix)
+    : createElement("code", "key", text);
+}
+
+/** @param {Uint8Array} key */
+export function formatDocumentPath(key) {
+  const text = decodeUtf8(key);
+  // Browsers resolve dot segments even when they are percent-encoded.
+  if (text === "." || text === "..") {
+    throw new Error(`a browser cannot request this key; use the command line: key=${text}`);
+  }
+  return `/v1/documents/${text === null ? formatHex(key, "%") : encodeURIComponent(text)}`;
+}
+
+/** @param {Uint8Array} key */
+export function formatDocumentRoute(key) {
+  const text = decodeUtf8(key);
+  return formatRoute("document", text === null ? { key_base64: btoa(String.fromCharCode(...key)) } : { key: text });
+}
+
+/** @param {RouteParameters} parameters */
+export function parseKeyParameter({ key = "", key_base64 }) {
+  return key_base64 ? decodeBase64(key_base64) : new TextEncoder().encode(key);
+}
