@@ -17,11 +17,9 @@ export function createConflictTable(tableBody) {
 export function createConflictRows(conflicts, filter) {
   const keys = conflicts.map((conflict) => formatKey(getConflictKey(conflict)));
   return conflicts.map((conflict, index) => {
-    const key = keys[index];
-    const adjacentKey = [...keys.slice(0, index).reverse(), ...keys].find((otherKey) => otherKey !== key);
     const origin = conflict.loser.version.site;
     const row = createRow("td", [
-      createLink(formatRoute("conflicts", { ...filter, id: conflict.id }), createKeyLabel(key, adjacentKey)),
+      createLink(formatRoute("conflicts", { ...filter, id: conflict.id }), createKeyLabel(keys[index], keys)),
       createElement("span", origin, origin),
       createElement("span", conflict.lost_at, conflict.lost_at),
       conflict.reason.replaceAll("_", " "),

@@ -27,12 +27,15 @@ export function formatKey(key) {
 }
 
 /**
- * Shows the whole key, and marks where it differs from `adjacentText` if the two look alike.
+ * Shows the whole key, and marks where it differs from the most similar of `otherTexts` if the two look alike.
  * @param {string} text a result of `formatKey`
- * @param {string} adjacentText
+ * @param {string[]} otherTexts
  */
-export function createKeyLabel(text, adjacentText = "") {
-  const [prefix, difference, suffix] = splitAtDifference(text, adjacentText);
+export function createKeyLabel(text, otherTexts = []) {
+  const [prefix, difference, suffix] = otherTexts
+    .filter((otherText) => otherText !== text)
+    .map((otherText) => splitAtDifference(text, otherText))
+    .reduce((closest, parts) => (parts[1].length < closest[1].length ? parts : closest), ["", text, ""]);
   return difference !== "" && prefix.length + suffix.length >= MIN_SHARED_LENGTH_TO_MARK
     ? createElement("code", "key", prefix, createElement("mark", "", difference), suffix)
     : createElement("code", "key", text);

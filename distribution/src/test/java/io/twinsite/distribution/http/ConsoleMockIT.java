@@ -144,7 +144,7 @@ class ConsoleMockIT {
 
     @Test
     void showsLongKeysWholeAtNarrowWidthAndMarksTheirDifference() {
-        String[] keys = {"k".repeat(200) + "1" + "k".repeat(49), "k".repeat(200) + "2" + "k".repeat(49)};
+        String[] keys = {"k0", "k".repeat(200) + "1" + "k".repeat(49), "k".repeat(200) + "2" + "k".repeat(49)};
         setSearchResults("k", keys);
         setViewportWidth(380);
 
