@@ -5,7 +5,7 @@ import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.raft.link.FragmentAssembler;
+import io.twinsite.raft.link.FrameBodyReader;
 import io.twinsite.raft.link.FrameHeader;
 
 class RaftFuzzTest {
@@ -18,7 +18,7 @@ class RaftFuzzTest {
             var writer = new ByteWriter();
             var header = FrameHeader.readFrom(reader);
             header.writeTo(writer);
-            for (Envelope envelope : Envelope.readAll(new FragmentAssembler().assembleBody(header, reader), SETTINGS)) {
+            for (Envelope envelope : Envelope.readAll(new FrameBodyReader().assembleBody(header, reader), SETTINGS)) {
                 envelope.writeTo(writer);
             }
             return writer.toByteArray();

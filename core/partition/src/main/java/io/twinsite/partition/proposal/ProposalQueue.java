@@ -1,5 +1,6 @@
 package io.twinsite.partition.proposal;
 
+import io.twinsite.model.FragmentSplitter;
 import io.twinsite.partition.state.EntryFragments;
 import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReplicatedLog;
@@ -13,22 +14,21 @@ import java.util.function.Supplier;
  */
 final class ProposalQueue {
     private final ReplicatedLog log;
-    private final int fragmentBytes;
+    private final FragmentSplitter splitter;
 
-    // Invariant: unless this is empty, the fragment of its first entry that ends at proposedBytes is not yet applied.
+    // Invariant: unless this is empty, the fragment of its first entry before the selected one is not yet applied.
     private final ArrayDeque<byte[]> waitingEntries = new ArrayDeque<>();
-    private int proposedBytes;
 
     /** The log index of the last fragment of each entry that is proposed in full and not yet applied. */
     private final ArrayDeque<Long> entryIndexes = new ArrayDeque<>();
 
     ProposalQueue(ReplicatedLog log, int fragmentBytes) {
         this.log = log;
-        this.fragmentBytes = fragmentBytes;
+        this.splitter = new FragmentSplitter(fragmentBytes);
     }
 
     void addEntry(byte[] entry) {
-        if (proposedBytes > 0 || !proposeNextPayload(entry)) {
+        if (!splitter.isFirstFragment() || !proposeNextPayload(entry)) {
             waitingEntries.add(entry);
         }
     }
@@ -51,13 +51,16 @@ final class ProposalQueue {
 
     /** Returns whether all of {@code entry} is now proposed. */
     private boolean proposeNextPayload(byte[] entry) {
-        int offset = proposedBytes;
-        int length = Math.min(fragmentBytes, entry.length - offset);
-        long index = log.propose(length == entry.length ? entry : EntryFragments.encodeFragment(entry, offset, length));
-        proposedBytes = offset + length == entry.length ? 0 : offset + length;
-        if (proposedBytes == 0 && !log.isDamaged()) {
+        if (splitter.isFirstFragment()) {
+            splitter.startPayload(entry.length);
+        }
+        int length = splitter.getLength();
+        long index = log.propose(
+                length == entry.length ? entry : EntryFragments.encodeFragment(entry, splitter.getOffset(), length));
+        boolean isComplete = !splitter.selectNextFragment();
+        if (isComplete && !log.isDamaged()) {
             entryIndexes.add(index);
         }
-        return proposedBytes == 0;
+        return isComplete;
     }
 }

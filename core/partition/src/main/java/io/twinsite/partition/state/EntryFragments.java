@@ -1,10 +1,9 @@
 package io.twinsite.partition.state;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.FragmentAssembler;
 import io.twinsite.model.MalformedDataException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,7 @@ public final class EntryFragments {
 
     private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES;
 
-    private final List<byte[]> fragments = new ArrayList<>();
-    private int expectedOffset;
+    private final FragmentAssembler assembler = new FragmentAssembler();
 
     public static byte[] encodeFragment(byte[] entry, int offset, int length) {
         return ByteBuffer.allocate(HEADER_BYTES + length)
@@ -33,7 +31,7 @@ public final class EntryFragments {
     }
 
     public boolean hasIncompleteEntry() {
-        return !fragments.isEmpty();
+        return assembler.hasFragments();
     }
 
     public static boolean isFragment(byte[] payload) {
@@ -43,7 +41,7 @@ public final class EntryFragments {
     /** Returns false for a fragment whose predecessor was not passed to {@link #assembleEntry}. */
     public boolean canAssemble(byte[] payload) {
         int offset = isFragment(payload) ? ByteBuffer.wrap(payload).getInt(1 + Integer.BYTES) : 0;
-        return offset == 0 || offset == expectedOffset;
+        return offset == 0 || offset == assembler.getSizeBytes();
     }
 
     /**
@@ -60,24 +58,15 @@ public final class EntryFragments {
         int offset = reader.readInt();
         if (offset == 0) {
             clear();
-        } else if (offset != expectedOffset) {
+        } else if (offset != assembler.getSizeBytes()) {
             throw new MalformedDataException("entry fragments must be consecutive: offset=%d, expectedOffset=%d"
-                    .formatted(offset, expectedOffset));
+                    .formatted(offset, assembler.getSizeBytes()));
         }
-        fragments.add(payload);
-        expectedOffset += reader.getRemainingBytes();
-        return expectedOffset < entryBytes ? null : joinFragments();
+        assembler.addFragment(payload, HEADER_BYTES, reader.getRemainingBytes());
+        return assembler.getSizeBytes() < entryBytes ? null : assembler.takePayload();
     }
 
     void clear() {
-        fragments.clear();
-        expectedOffset = 0;
-    }
-
-    private byte[] joinFragments() {
-        var entry = ByteBuffer.allocate(expectedOffset);
-        fragments.forEach(fragment -> entry.put(fragment, HEADER_BYTES, fragment.length - HEADER_BYTES));
-        clear();
-        return entry.array();
+        assembler.clear();
     }
 }

@@ -1,6 +1,7 @@
 package io.twinsite.raft.link;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.FragmentSplitter;
 
 /**
  * The frames to and from one remote shard, and their failure detector. The remote shard is reachable while it
@@ -9,11 +10,12 @@ import io.twinsite.model.ByteWriter;
 public final class ShardLink {
     private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
 
-    public final FragmentAssembler fragments = new FragmentAssembler();
+    public final FrameBodyReader fragments = new FrameBodyReader();
     private final int nodeId;
     private final int shardIndex;
     private final LinkSettings settings;
     private final LinkHost shard;
+    private final FragmentSplitter splitter;
     private final InactivityTimeout silenceTimeout;
     private ByteWriter bodyWriter = new ByteWriter();
     private long bootNonce;
@@ -26,6 +28,7 @@ public final class ShardLink {
 
     public ShardLink(int nodeId, int shardIndex, LinkSettings settings, LinkHost shard) {
         this.settings = settings;
+        this.splitter = new FragmentSplitter(settings.maxFragmentBytes());
         this.nodeId = nodeId;
         this.shardIndex = shardIndex;
         this.shard = shard;
@@ -99,21 +102,18 @@ public final class ShardLink {
             return;
         }
         nextHeartbeatMillis = shard.getNowMillis() + settings.heartbeatIntervalMillis();
-        int maxFragmentBytes = settings.maxFragmentBytes();
-        int offset = 0;
+        splitter.startPayload(bodyBytes);
         do {
-            sendFragment(offset, Math.min(maxFragmentBytes, bodyBytes - offset));
-            offset += maxFragmentBytes;
-        } while (offset < bodyBytes);
+            sendFragment();
+        } while (splitter.selectNextFragment());
         bodyWriter.clear();
         if (bodyBytes > MAX_RETAINED_BUFFER_BYTES) {
             bodyWriter = new ByteWriter();
         }
     }
 
-    private void sendFragment(int offset, int length) {
+    private void sendFragment() {
         sentSequence++;
-        boolean isLastFragment = offset + length == bodyWriter.getSize();
         ByteWriter frame = shard.getFrameWriter();
         frame.clear();
         new FrameHeader(
@@ -122,10 +122,10 @@ public final class ShardLink {
                         sentSequence,
                         receivedSequence,
                         shard.acceptsLeadership(),
-                        offset,
-                        isLastFragment)
+                        splitter.getOffset(),
+                        splitter.isLastFragment())
                 .writeTo(frame);
-        frame.writeRaw(bodyWriter.getBuffer(), offset, length);
+        frame.writeRaw(bodyWriter.getBuffer(), splitter.getOffset(), splitter.getLength());
         shard.sendFrame(nodeId, shardIndex, frame);
     }
 

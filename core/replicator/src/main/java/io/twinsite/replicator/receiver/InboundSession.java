@@ -1,6 +1,6 @@
 package io.twinsite.replicator.receiver;
 
-import io.twinsite.model.ByteWriter;
+import io.twinsite.model.FragmentAssembler;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.StreamPosition;
@@ -23,11 +23,11 @@ final class InboundSession {
     InboundPacer.@Nullable PendingBatch timedOutBatch;
 
     private final int partition;
+    private final FragmentAssembler assembler = new FragmentAssembler();
     private boolean established;
     private long receivedSequence;
     private long acknowledgedCheckpoint = NEVER_ACKNOWLEDGED;
     private long acknowledgedRelease = NEVER_ACKNOWLEDGED;
-    private @Nullable ByteWriter fragments;
 
     InboundSession(int partition, TargetStore target, Link link) {
         this.partition = partition;
@@ -67,16 +67,13 @@ final class InboundSession {
     }
 
     /** Returns the reassembled payload if {@code fragment} completes it, and otherwise null. */
-    @Nullable
-    ByteWriter appendFragment(Message.Fragment fragment) {
-        ByteWriter payload = fragments == null ? new ByteWriter() : fragments;
-        payload.writeRaw(fragment.bytes(), 0, fragment.bytes().length);
-        if (payload.getSize() > MAX_FRAGMENTED_BYTES) {
+    byte @Nullable [] appendFragment(Message.Fragment fragment) {
+        assembler.addFragment(fragment.bytes(), 0, fragment.bytes().length);
+        if (assembler.getSizeBytes() > MAX_FRAGMENTED_BYTES) {
             throw new MalformedDataException("fragmented message is too large: partition=%d, bytes=%d, limit=%d"
-                    .formatted(partition, payload.getSize(), MAX_FRAGMENTED_BYTES));
+                    .formatted(partition, assembler.getSizeBytes(), MAX_FRAGMENTED_BYTES));
         }
-        fragments = fragment.last() ? null : payload;
-        return fragment.last() ? payload : null;
+        return fragment.last() ? assembler.takePayload() : null;
     }
 
     /** Acknowledges what the target has committed since the last call, and returns whether more is expected. */

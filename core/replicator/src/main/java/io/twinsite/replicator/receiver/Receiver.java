@@ -1,6 +1,5 @@
 package io.twinsite.replicator.receiver;
 
-import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -108,12 +107,11 @@ public final class Receiver {
     }
 
     private List<Message> handleFragment(InboundSession session, Message.Fragment fragment) {
-        ByteWriter payload = session.appendFragment(fragment);
+        byte[] payload = session.appendFragment(fragment);
         if (payload == null) {
             return List.of();
         }
-        List<Message> messages =
-                PayloadDecoder.decodePayload(payload.getBuffer(), 0, payload.getSize(), sourceSite, compressor);
+        List<Message> messages = PayloadDecoder.decodePayload(payload, 0, payload.length, sourceSite, compressor);
         for (Message message : messages) {
             boolean isData = message instanceof Message.Batch || message instanceof Message.Bodies;
             if (!isData || ((Message.ToTarget) message).partition() != fragment.partition()) {

@@ -1,6 +1,7 @@
 package io.twinsite.replicator.sender;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.FragmentSplitter;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.wire.Message;
 import io.twinsite.replicator.wire.PayloadEncoder;
@@ -11,6 +12,7 @@ final class FragmentedMessage {
 
     private final int partition;
     private final ByteReader payload;
+    private final FragmentSplitter splitter = new FragmentSplitter(FRAGMENT_BYTES);
     private final boolean compressible;
 
     FragmentedMessage(Site localSite, Message.ToTarget message) {
@@ -19,10 +21,13 @@ final class FragmentedMessage {
         this.partition = message.partition();
         this.payload = encoder.openPayload();
         this.compressible = encoder.isMostlyCompressible();
+        splitter.startPayload(payload.getRemainingBytes());
     }
 
     Message.Fragment takeFragment() {
-        byte[] bytes = payload.readRaw(Math.min(payload.getRemainingBytes(), FRAGMENT_BYTES));
-        return new Message.Fragment(partition, !payload.hasRemaining(), compressible, bytes);
+        var fragment = new Message.Fragment(
+                partition, splitter.isLastFragment(), compressible, payload.readRaw(splitter.getLength()));
+        splitter.selectNextFragment();
+        return fragment;
     }
 }
