@@ -104,6 +104,57 @@ describe("Node.js SDK", () => {
     );
   });
 
+  test("edits and reads paths in the body", async () => {
+    const { key } = await createDocument();
+
+    const mutation = await collection.mutateIn(key, [
+      MutateInSpec.arrayAppend("truck.stops", [2, 4], { createPath: true, multi: true }),
+      MutateInSpec.increment("dock", 4),
+      MutateInSpec.upsert("owner", "a", ATTRIBUTE),
+      MutateInSpec.arrayPrepend("truck.stops", 1),
+      MutateInSpec.arrayInsert("truck.stops[2]", 3),
+      MutateInSpec.arrayAddUnique("truck.stops", 5),
+    ]);
+    const lookup = await collection.lookupIn(key, [
+      LookupInSpec.get("truck.stops[-1]"),
+      LookupInSpec.count("truck.stops"),
+      LookupInSpec.exists("dock"),
+      LookupInSpec.exists("absent"),
+    ]);
+
+    assert.equal(mutation.content[1].value, 5);
+    assert.deepEqual(
+      lookup.content.map(({ value }) => value),
+      [5, 5, true, false],
+    );
+    assert.deepEqual((await collection.get(key)).content, { dock: 5, truck: { stops: [1, 2, 3, 4, 5] } });
+    await assert.rejects(collection.mutateIn(key, [MutateInSpec.insert("dock", 1)]), couchbase.PathExistsError);
+    await assert.rejects(collection.mutateIn(key, [MutateInSpec.remove("dock.id")]), couchbase.PathMismatchError);
+  });
+
+  test("reads a projection and the expiry", async () => {
+    const key = randomUUID();
+    const body = { dock: 1, truck: { id: 7, load: "pumps" } };
+    await collection.insert(key, body);
+
+    const projection = await collection.get(key, { project: ["truck.id"] });
+    const withExpiry = await collection.get(key, { withExpiry: true });
+
+    assert.deepEqual(projection.content, { truck: { id: 7 } });
+    assert.deepEqual([withExpiry.content, withExpiry.expiryTime], [body, 0]);
+  });
+
+  test("increments and decrements a counter", async () => {
+    const key = randomUUID();
+    const counters = collection.binary();
+
+    await assert.rejects(counters.increment(key, 1), couchbase.DocumentNotFoundError);
+    assert.equal((await counters.increment(key, 1, { initial: 10 })).value, 10);
+    assert.equal((await counters.increment(key, 5)).value, 15);
+    assert.equal((await counters.decrement(key, 20)).value, 0);
+    assert.equal((await collection.get(key)).content, 0);
+  });
+
   test("describes the bucket, and rejects every other management call", async () => {
     const bucket = cluster.bucket("shipments");
     const settings = await cluster.buckets().getBucket("shipments");
@@ -141,7 +192,7 @@ describe("Node.js SDK", () => {
     await assert.rejects(collection.touch(key, 60), couchbase.UnsupportedOperationError);
     await assert.rejects(collection.binary().append(key, "x"), couchbase.UnsupportedOperationError);
     await assert.rejects(
-      collection.mutateIn(key, [MutateInSpec.upsert("dock", 2)]),
+      collection.mutateIn(key, [MutateInSpec.increment("scans", 1, ATTRIBUTE)]),
       couchbase.UnsupportedOperationError,
     );
     await assert.rejects(collection.mutateIn(key, [MutateInSpec.upsert("_vv", {}, ATTRIBUTE)]), /virtual/);

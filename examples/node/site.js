@@ -11,7 +11,7 @@ const KV_TIMEOUT_MILLIS = 45_000;
  * @property {string} password
  * @property {string} bucket
  * @property {string | null} [ca_file]
- * @property {{name: string, nodes: {kv_address: string, http_url: string}[]}[]} sites
+ * @property {{name: string, nodes: {kv_address: string}[]}[]} sites
  */
 
 /**
@@ -34,10 +34,5 @@ export async function connectToSite(clusterFile, siteName) {
     timeouts: { kvTimeout: KV_TIMEOUT_MILLIS, kvDurableTimeout: KV_TIMEOUT_MILLIS },
     security: config.ca_file ? { trustStorePath: resolve(dirname(clusterFile), config.ca_file) } : {},
   });
-  return {
-    cluster,
-    collection: cluster.bucket(config.bucket).defaultCollection(),
-    httpUrl: site.nodes[0].http_url,
-    authorization: `Basic ${Buffer.from(`${config.username}:${config.password}`).toString("base64")}`,
-  };
+  return { cluster, collection: cluster.bucket(config.bucket).defaultCollection() };
 }

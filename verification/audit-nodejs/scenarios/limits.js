@@ -73,7 +73,7 @@ const probeRefusedFeatures = async (recorder, sdk) => {
     preserveExpiry: () => collection.upsert(key, { value: "2" }, { preserveExpiry: true }),
     touch: () => collection.touch(key, 60),
     getAndTouch: () => collection.getAndTouch(key, 60),
-    increment: () => collection.binary().increment(key, 1),
+    prepend: () => collection.binary().prepend(key, "2"),
     append: () => collection.binary().append(key, "2"),
   };
   for (const [name, callSdk] of Object.entries(calls)) {

@@ -9,6 +9,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
+import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.health.HealthService;
 import io.twinsite.server.http.OpenRequests;
 import io.twinsite.server.kv.KvChannelInitializer;
@@ -113,8 +114,9 @@ final class NodeServer {
         membership.startService(() -> System.exit(0));
         List<EventLoop> shardLoops =
                 runners.stream().map(ShardRunner::getEventLoop).toList();
-        kvPort.acceptConnections(shardLoops, new KvChannelInitializer(services, shardLoops));
-        var httpInitializer = HttpApi.createChannelInitializer(services, membership);
+        var gateways = Gateways.createGateways(services);
+        kvPort.acceptConnections(shardLoops, new KvChannelInitializer(services, gateways.verdicts(), shardLoops));
+        var httpInitializer = HttpApi.createChannelInitializer(services, gateways, membership);
         httpPort.acceptConnections(List.of(Sockets.createEventLoop("http")), httpInitializer);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> stopNode(membership, httpInitializer.getOpenRequests()), "shutdown"));

@@ -2,6 +2,7 @@ package io.twinsite.partition;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
+import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.Request;
@@ -71,6 +72,16 @@ public final class Partition implements StateMachine {
     public boolean needsRead(Request request) {
         return !(request instanceof Request.Write write)
                 || requireLeader().getLocks().needsRead(write);
+    }
+
+    /** Returns about the stored size of a document at a leader, or 0. */
+    public int estimateStoredBytes(Key key) {
+        return leader == null ? 0 : leader.getTransformer().estimateStoredBytes(key);
+    }
+
+    /** Returns null unless this replica leads and {@code write} is a patch with a large input. */
+    public @Nullable BodyScan startScan(Request.Write write) {
+        return leader == null ? null : leader.getTransformer().startScan(write);
     }
 
     /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */

@@ -10,6 +10,7 @@ import io.twinsite.partition.conflict.ConflictPurger;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.dictionary.BodyEncoder;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
+import io.twinsite.partition.document.BodyTransformer;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
@@ -66,6 +67,7 @@ final class PartitionLeader {
     private final MergeState merge;
     private final StaleReadGuard staleReadGuard;
     private final DamageGuard damageGuard;
+    private final BodyTransformer transformer;
 
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
@@ -86,6 +88,7 @@ final class PartitionLeader {
         damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
         var localWriter = new LocalWriter(
                 state, documents, clock, conflicts, new BodyEncoder(context, dictionaries), damageGuard::isLost);
+        transformer = localWriter.getTransformer();
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(new LockServices(
                 state,
@@ -124,6 +127,10 @@ final class PartitionLeader {
 
     PartitionClock getClock() {
         return clock;
+    }
+
+    BodyTransformer getTransformer() {
+        return transformer;
     }
 
     LockManager getLocks() {

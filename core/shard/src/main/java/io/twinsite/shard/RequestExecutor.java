@@ -4,6 +4,7 @@ import io.twinsite.model.Attributes;
 import io.twinsite.model.Key;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
@@ -78,6 +79,25 @@ final class RequestExecutor implements AdmissionController.Host {
     }
 
     @Override
+    public int estimateStoredBytes(Key key) {
+        Partition partition = findPartition(key);
+        return partition == null ? 0 : partition.estimateStoredBytes(key);
+    }
+
+    @Override
+    public void scanBody(Request.Write write, Consumer<Request> onScanned) {
+        workQueue.addTask(() -> {
+            Partition partition = findPartition(write.key());
+            BodyScan scan = partition == null ? null : partition.startScan(write);
+            if (scan == null) {
+                onScanned.accept(write);
+            } else {
+                continueScan(scan, onScanned);
+            }
+        });
+    }
+
+    @Override
     public void runAfterCommit(Key key, Runnable action) {
         Partition partition = findPartition(key);
         if (partition == null) {
@@ -117,6 +137,21 @@ final class RequestExecutor implements AdmissionController.Host {
                 .getDocuments();
     }
 
+    // A scan runs in the short slices of background work, so that it delays other clients' requests little.
+    private void continueScan(BodyScan scan, Consumer<Request> onScanned) {
+        WorkQueue scanQueue = context.getScheduler().getQueue(WorkClass.MAINTENANCE);
+        scanQueue.addTask(() -> {
+            while (scanQueue.hasBudget()) {
+                if (scan.runStep()) {
+                    onScanned.accept(scan.getWrite());
+                    return;
+                }
+                scanQueue.consumeBudget(BodyScan.STEP_BYTES);
+            }
+            continueScan(scan, onScanned);
+        });
+    }
+
     private void executeRequest(Request request, Consumer<Response> callback) {
         int partitionIndex = request.key().getPartition(partitions.length);
         Partition partition = partitions[partitionIndex];
@@ -139,7 +174,7 @@ final class RequestExecutor implements AdmissionController.Host {
             return true;
         }
         if (!(write.update() instanceof Update.Edit edit)) {
-            return false;
+            return write.update().keepsContent();
         }
         return edit.body() != null
                 || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);

@@ -53,10 +53,6 @@ public final class Examples {
 
     private static CommandResult runNode(TestCluster cluster, ProcessBuilder command) {
         command.environment().put("TWINSITE_CLUSTER_FILE", getClusterFilePath(cluster));
-        Path caFile = cluster.getClusterFile().caFile();
-        if (caFile != null) {
-            command.environment().put("NODE_EXTRA_CA_CERTS", caFile.toString());
-        }
         return runCommand(command.directory(installNodeSdk().toFile()));
     }
 

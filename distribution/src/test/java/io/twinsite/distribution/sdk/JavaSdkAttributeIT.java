@@ -11,16 +11,28 @@ import com.couchbase.client.core.error.AmbiguousTimeoutException;
 import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.DocumentNotFoundException;
 import com.couchbase.client.core.error.ValueTooLargeException;
+import com.couchbase.client.core.error.subdoc.DeltaInvalidException;
+import com.couchbase.client.core.error.subdoc.DocumentNotJsonException;
+import com.couchbase.client.core.error.subdoc.DocumentTooDeepException;
+import com.couchbase.client.core.error.subdoc.NumberTooBigException;
 import com.couchbase.client.core.error.subdoc.PathExistsException;
+import com.couchbase.client.core.error.subdoc.PathInvalidException;
 import com.couchbase.client.core.error.subdoc.PathMismatchException;
 import com.couchbase.client.core.error.subdoc.PathNotFoundException;
+import com.couchbase.client.core.error.subdoc.PathTooDeepException;
+import com.couchbase.client.core.error.subdoc.ValueInvalidException;
+import com.couchbase.client.core.error.subdoc.ValueTooDeepException;
 import com.couchbase.client.core.error.subdoc.XattrCannotModifyVirtualAttributeException;
 import com.couchbase.client.java.Collection;
+import com.couchbase.client.java.json.JsonArray;
 import com.couchbase.client.java.json.JsonObject;
+import com.couchbase.client.java.kv.GetOptions;
+import com.couchbase.client.java.kv.IncrementOptions;
 import com.couchbase.client.java.kv.LookupInResult;
 import com.couchbase.client.java.kv.LookupInSpec;
 import com.couchbase.client.java.kv.MutateInMacro;
 import com.couchbase.client.java.kv.MutateInSpec;
+import com.couchbase.client.java.kv.MutationResult;
 import com.couchbase.client.java.kv.StoreSemantics;
 import com.couchbase.client.java.kv.UpsertOptions;
 import io.twinsite.distribution.fixture.TestCluster;
@@ -30,9 +42,11 @@ import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.api.ApiRequest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -53,6 +67,7 @@ class JavaSdkAttributeIT {
             MutateInSpec.upsert("_import.run", 7).xattr().createPath();
     private static final MutateInSpec OWNER =
             MutateInSpec.upsert("owner.name", "a").xattr().createPath();
+    private static final MutateInSpec ADD_SCAN = MutateInSpec.increment("scans", 1);
     private static final String ROLE_DENIAL = "role does not permit";
 
     private final String key = UUID.randomUUID().toString();
@@ -186,8 +201,9 @@ class JavaSdkAttributeIT {
                 () -> east.mutateIn(key, List.of(OWNER, versionWrite)));
         assertThrows(ValueTooLargeException.class, () -> east.mutateIn(key, List.of(largeValue)));
         assertThatThrownBy(() -> east.mutateIn(key, List.of(IMPORT, SAME_BODY))).hasMessageContaining("CAS");
-        assertThatThrownBy(() -> east.mutateIn(key, List.of(OWNER, MutateInSpec.upsert("dock", 2))))
-                .hasMessageContaining("paths inside the body");
+        assertThatThrownBy(() -> east.mutateIn(
+                        key, List.of(OWNER, MutateInSpec.increment("scans", 1).xattr())))
+                .hasMessageContaining("counter operations on attributes");
 
         assertThat(east.get(key).cas()).isEqualTo(created.cas());
     }
@@ -205,6 +221,8 @@ class JavaSdkAttributeIT {
                 .hasMessageContaining(ROLE_DENIAL);
         assertThatThrownBy(() -> importer.mutateIn("absent", List.of(IMPORT), upsert))
                 .hasMessageContaining(ROLE_DENIAL);
+        assertThatThrownBy(() -> importer.mutateIn(key, List.of(IMPORT, ADD_SCAN)))
+                .hasMessageContaining(ROLE_DENIAL);
         assertThatThrownBy(() -> importer.remove(key)).hasMessageContaining(ROLE_DENIAL);
 
         assertThat(importer.get(key).cas()).isEqualTo(created.cas());
@@ -218,6 +236,176 @@ class JavaSdkAttributeIT {
         assertThatThrownBy(() -> reader.mutateIn(key, List.of(IMPORT))).hasMessageContaining(ROLE_DENIAL);
 
         assertThat(reader.get(key).cas()).isEqualTo(created.cas());
+    }
+
+    @Test
+    void editsPathsInBodyAndReplicatesUntouchedBytes() {
+        CLUSTER.putDocument("east", key, "{ \"weight\" : 1.50, \"dock\": 1, \"old\": 0}");
+
+        var result = east.mutateIn(
+                key,
+                List.of(
+                        MutateInSpec.replace("dock", 2),
+                        MutateInSpec.remove("old"),
+                        MutateInSpec.decrement("dock", 5),
+                        OWNER,
+                        MutateInSpec.insert("`a.b`.c", true).createPath(),
+                        MutateInSpec.arrayAppend("stops", List.of(2, 4)).createPath(),
+                        MutateInSpec.arrayPrepend("stops", List.of(1)),
+                        MutateInSpec.arrayInsert("stops[2]", List.of(3)),
+                        MutateInSpec.arrayAddUnique("stops", 5),
+                        MutateInSpec.increment("stops[-1]", 10)));
+
+        assertThat(List.of(result.contentAs(2, Long.class), result.contentAs(9, Long.class)))
+                .containsExactly(-3L, 15L);
+        CLUSTER.waitForDocument(
+                "west", key, "{ \"weight\" : 1.50, \"dock\": -3,\"a.b\":{\"c\":true},\"stops\":[1,2,3,4,15]}");
+        assertThat(readString(SDK.getCollection("west"), "owner.name")).isEqualTo("a");
+    }
+
+    @Test
+    void readsPathsProjectionsAndExpiry() {
+        String body = "{\"dock\":1,\"truck\":{\"id\":7,\"stops\":[\"a\",\"b\"]}}";
+        east.upsert(key, JsonObject.fromJson(body));
+
+        var result = east.lookupIn(
+                key,
+                List.of(
+                        LookupInSpec.get("truck.stops[-1]"),
+                        LookupInSpec.count("truck.stops"),
+                        LookupInSpec.exists("dock"),
+                        LookupInSpec.exists("absent"),
+                        LookupInSpec.get("dock.id"),
+                        LookupInSpec.get("$document.value_bytes").xattr()));
+        var projection = east.get(key, GetOptions.getOptions().project("truck.id", "absent"));
+        var withExpiry = east.get(key, GetOptions.getOptions().withExpiry(true));
+
+        assertThat(result.contentAs(0, String.class)).isEqualTo("b");
+        assertThat(result.contentAs(1, Integer.class)).isEqualTo(2);
+        assertThat(List.of(result.exists(2), result.exists(3))).containsExactly(true, false);
+        assertThrows(PathMismatchException.class, () -> result.contentAs(4, Integer.class));
+        assertThat(result.contentAs(5, Integer.class)).isEqualTo(body.length());
+        assertThat(projection.contentAsObject()).hasToString("{\"truck\":{\"id\":7}}");
+        assertThat(withExpiry.contentAsObject()).isEqualTo(JsonObject.fromJson(body));
+        assertThat(withExpiry.expiryTime()).isEmpty();
+    }
+
+    @Test
+    void reportsPathFailuresWithTheSdksExceptions() {
+        String deepArray = "[".repeat(40) + "]".repeat(40);
+
+        assertRefused("{}", MutateInSpec.upsert("a.b", 1), PathNotFoundException.class);
+        assertRefused("{\"a\":1}", MutateInSpec.insert("a", 1), PathExistsException.class);
+        assertRefused("[]", ADD_SCAN, PathMismatchException.class);
+        assertRefused("{}", MutateInSpec.remove("a["), PathInvalidException.class);
+        assertRefused("{}", MutateInSpec.remove("a.".repeat(32) + "a"), PathTooDeepException.class);
+        assertRefused("{}", MutateInSpec.upsert("a", JsonArray.fromJson(deepArray)), ValueTooDeepException.class);
+        assertRefused("{}", MutateInSpec.increment("a", 0), DeltaInvalidException.class);
+        assertRefused("{\"scans\":9223372036854775807}", ADD_SCAN, ValueInvalidException.class);
+        assertRefused("{\"scans\":9223372036854775808}", ADD_SCAN, NumberTooBigException.class);
+        assertRefused("text", ADD_SCAN, DocumentNotJsonException.class);
+        assertRefused(deepArray, ADD_SCAN, DocumentTooDeepException.class);
+    }
+
+    @Test
+    void createsAndRemovesDocumentThroughPaths() {
+        var specs = List.<MutateInSpec>of(MutateInSpec.upsert("truck.id", 7));
+        var insert = mutateInOptions().storeSemantics(StoreSemantics.INSERT);
+
+        assertThrows(DocumentExistsException.class, () -> east.mutateIn(key, specs, insert));
+        east.mutateIn(key, List.of(MutateInSpec.remove("")));
+        assertThrows(DocumentNotFoundException.class, () -> east.mutateIn(key, specs));
+        east.mutateIn(key, specs, insert);
+
+        assertThat(east.get(key).contentAsObject()).hasToString("{\"truck\":{\"id\":7}}");
+    }
+
+    @Test
+    void supportsTheSdksQueue() {
+        var queue = east.queue(key + "-queue", Integer.class);
+
+        queue.addAll(List.of(1, 2, 3));
+
+        assertThat(List.of(queue.remove(), queue.size())).containsExactly(1, 2);
+    }
+
+    @Test
+    void countsConcurrentIncrementsOnce() {
+        assertThatThrownBy(() -> east.binary().increment(key)).hasMessageContaining("not an unsigned 64-bit integer");
+        east.remove(key);
+        assertThrows(DocumentNotFoundException.class, () -> east.binary().increment(key));
+
+        var results = Stream.generate(() -> east.async()
+                        .binary()
+                        .increment(key, IncrementOptions.incrementOptions().initial(1)))
+                .limit(100)
+                .toList();
+
+        assertThat(results)
+                .map(result -> result.join().content())
+                .doesNotHaveDuplicates()
+                .contains(1L, 100L);
+        assertThat(east.binary().decrement(key).content()).isEqualTo(99);
+        CLUSTER.waitForDocument("west", key, "99");
+    }
+
+    @Test
+    void answersQueuedCounterAfterUnlock() {
+        long token = east.getAndLock(key, Duration.ofSeconds(30)).cas();
+        var queued = east.async().mutateIn(key, List.of(MutateInSpec.increment("dock", 4)));
+        waitUntil(
+                "the counter is queued",
+                () -> readAttribute(east, "$queued_writes").contentAs(0, Long.class) == 1);
+
+        east.unlock(key, token);
+
+        assertThat(queued.join().contentAs(0, Long.class)).isEqualTo(5);
+    }
+
+    @Test
+    void editsAndReadsSixteenPathsOfLargestBody() {
+        int elementCount = Limits.MAX_BODY_BYTES / 2 - 1;
+        CLUSTER.putDocument("east", key, "[" + "0,".repeat(elementCount - 1) + "0]");
+
+        east.mutateIn(key, Collections.nCopies(16, MutateInSpec.increment("[-1]", 1)));
+
+        var result = east.lookupIn(key, List.of(LookupInSpec.get("[-1]"), LookupInSpec.count("")));
+        assertThat(List.of(result.contentAs(0, Integer.class), result.contentAs(1, Integer.class)))
+                .containsExactly(16, elementCount);
+    }
+
+    @Test
+    void reportsVerdictOfWriteByItsMutationToken() {
+        Collection west = SDK.getCollection("west");
+        CLUSTER.waitForDocument("west", key, BODY.toString());
+        MutationResult loser;
+        MutationResult winner;
+
+        CLUSTER.getLink().cutLink();
+        try {
+            loser = east.mutateIn(key, List.of(ADD_SCAN));
+            assertThat(readVerdict(east, loser)).isEqualTo("pending");
+            winner = west.remove(key);
+        } finally {
+            CLUSTER.getLink().healLink();
+        }
+
+        waitUntil("the older write has lost", () -> readVerdict(east, loser).equals("lost"));
+        waitUntil("the newer write is applied", () -> readVerdict(west, winner).equals("applied"));
+        assertThat(readString(east, "$verdict." + Long.MAX_VALUE)).isEqualTo("not_issued");
+    }
+
+    private String readVerdict(Collection collection, MutationResult write) {
+        return readString(
+                collection, "$verdict." + write.mutationToken().orElseThrow().sequenceNumber());
+    }
+
+    private void assertRefused(String body, MutateInSpec spec, Class<? extends Exception> expectedType) {
+        long cas = CLUSTER.putDocument("east", key, body).cas();
+
+        assertThrows(expectedType, () -> east.mutateIn(key, List.of(OWNER, spec)));
+
+        assertThat(east.exists(key).cas()).isEqualTo(cas);
     }
 
     private LookupInResult readAttribute(Collection collection, String path) {

@@ -2,6 +2,12 @@ package io.twinsite.protocol.kv;
 
 /** The features that a client can negotiate with {@link KvOpcode#HELLO}. */
 public final class KvFeature {
+    /**
+     * The extras of a successful write start with a token: 8 zero bytes, then the write's timestamp in place of a sequence
+     * number. The token of a request that names only local attributes is zero.
+     */
+    public static final int MUTATION_TOKENS = 0x04;
+
     public static final int ATTRIBUTES = 0x06;
     public static final int EXTENDED_ERRORS = 0x07;
     public static final int SELECT_BUCKET = 0x08;

@@ -27,6 +27,24 @@ public record KvFrame(
     /** The CAS that a read of a locked document reports. */
     public static final long LOCKED_CAS = -1L;
 
+    /** Stands for the extras of {@link #createCasTokenResponse}, which are computed when the frame is written. */
+    private static final byte[] CAS_TOKEN_EXTRAS = new byte[2 * Long.BYTES];
+
+    /** Returns a success with a mutation token whose timestamp is {@code cas}, without allocating the token. */
+    public static KvFrame createCasTokenResponse(int opcode, int opaque, long cas, byte[] value) {
+        return new KvFrame(
+                KvMagic.RESPONSE,
+                opcode,
+                DATATYPE_RAW,
+                KvStatus.SUCCESS,
+                opaque,
+                cas,
+                NO_BYTES,
+                CAS_TOKEN_EXTRAS,
+                NO_BYTES,
+                value);
+    }
+
     public static KvFrame createRequest(
             int opcode, int partition, int opaque, long cas, byte[] extras, byte[] key, byte[] value) {
         return new KvFrame(KvMagic.REQUEST, opcode, DATATYPE_RAW, partition, opaque, cas, NO_BYTES, extras, key, value);
@@ -49,7 +67,11 @@ public record KvFrame(
         output.writeInt(opaque);
         output.writeLong(cas);
         writePart(output, framing);
-        writePart(output, extras);
+        if (extras == CAS_TOKEN_EXTRAS) {
+            output.writeLong(0).writeLong(cas);
+        } else {
+            writePart(output, extras);
+        }
         writePart(output, key);
     }
 

@@ -11,6 +11,14 @@ public final class KvOpcode {
     public static final int INSERT = 0x02;
     public static final int REPLACE = 0x03;
     public static final int REMOVE = 0x04;
+
+    /**
+     * Request extras, as for {@link #DECREMENT}: delta (8 bytes), initial value (8), expiry (4; zero, or all ones if the
+     * document must exist). The response's value is the new number (8 bytes).
+     */
+    public static final int INCREMENT = 0x05;
+
+    public static final int DECREMENT = 0x06;
     public static final int NOOP = 0x0a;
 
     /** The values of the request and the response are lists of 2-byte {@link KvFeature} codes. */
@@ -39,7 +47,7 @@ public final class KvOpcode {
     /** The value is a list of {@link PathSpec}s, and the response's value a list of {@link PathResult}s. */
     public static final int LOOKUP_IN = 0xd0;
 
-    /** The value is a list of {@link PathSpec}s. */
+    /** The value is a list of {@link PathSpec}s. The response has an index (1 byte) and a result for each counter. */
     public static final int MUTATE_IN = 0xd1;
 
     public static final int GET_ERROR_MAP = 0xfe;

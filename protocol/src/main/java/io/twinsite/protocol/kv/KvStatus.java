@@ -10,6 +10,7 @@ public final class KvStatus {
 
     public static final int TOO_LARGE = 0x03;
     public static final int INVALID = 0x04;
+    public static final int BODY_NOT_NUMBER = 0x06;
 
     /** NOT_MY_VBUCKET. The request had no effect. The value is a {@link ClusterMap}, or empty if already sent. */
     public static final int NOT_MY_PARTITION = 0x07;
@@ -34,8 +35,14 @@ public final class KvStatus {
     public static final int PATH_NOT_FOUND = 0xc0;
     public static final int PATH_MISMATCH = 0xc1;
     public static final int PATH_INVALID = 0xc2;
+    public static final int PATH_TOO_DEEP = 0xc3;
+    public static final int BODY_TOO_DEEP = 0xc4;
     public static final int PATH_VALUE_INVALID = 0xc5;
+    public static final int BODY_NOT_JSON = 0xc6;
+    public static final int NUMBER_TOO_LARGE = 0xc7;
+    public static final int DELTA_INVALID = 0xc8;
     public static final int PATH_EXISTS = 0xc9;
+    public static final int VALUE_TOO_DEEP = 0xca;
 
     /** At least one path failed. For a mutation, the value is the path's index (1 byte) and status (2 bytes). */
     public static final int MULTI_PATH_FAILURE = 0xcc;

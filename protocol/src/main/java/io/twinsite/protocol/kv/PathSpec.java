@@ -19,12 +19,19 @@ import java.util.List;
 public record PathSpec(int operation, int flags, String path, byte[] value) {
     public static final int GET_BODY = 0x00;
     public static final int SET_BODY = 0x01;
+    public static final int REMOVE_DOCUMENT = 0x04;
     public static final int GET = 0xc5;
     public static final int EXISTS = 0xc6;
     public static final int INSERT = 0xc7;
     public static final int UPSERT = 0xc8;
     public static final int REMOVE = 0xc9;
     public static final int REPLACE = 0xca;
+    public static final int ARRAY_APPEND = 0xcb;
+    public static final int ARRAY_PREPEND = 0xcc;
+    public static final int ARRAY_INSERT = 0xcd;
+    public static final int ARRAY_ADD_UNIQUE = 0xce;
+    public static final int COUNTER = 0xcf;
+    public static final int COUNT = 0xd2;
 
     public static final int FLAG_CREATE_PARENTS = 0x01;
     public static final int FLAG_ATTRIBUTE = 0x04;

@@ -4,9 +4,7 @@ import io.twinsite.model.Site;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.feed.ChangeFeedRoutes;
-import io.twinsite.server.gateway.DocumentGateway;
-import io.twinsite.server.gateway.LeaderRouter;
-import io.twinsite.server.gateway.LocalReplicas;
+import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.http.HttpChannelInitializer;
 import io.twinsite.server.http.HttpLimits;
 import io.twinsite.server.http.Route;
@@ -27,19 +25,20 @@ public final class HttpApi {
     private HttpApi() {}
 
     /** Registers the API's procedures with the node's RPC, and returns the initializer of its HTTP port. */
-    public static HttpChannelInitializer createChannelInitializer(NodeServices services, MembershipService membership) {
+    public static HttpChannelInitializer createChannelInitializer(
+            NodeServices services, Gateways gateways, MembershipService membership) {
         return new HttpChannelInitializer(
-                createRoutes(services, membership),
+                createRoutes(services, gateways, membership),
                 services.authenticator(),
                 services.createClientPortTls(),
                 HttpLimits.createDefault());
     }
 
-    static List<Route> createRoutes(NodeServices services, MembershipService membership) {
+    static List<Route> createRoutes(NodeServices services, Gateways gateways, MembershipService membership) {
         Site site = services.self().site();
-        var router = new LeaderRouter(services);
-        var replicas = new LocalReplicas(services);
-        var documents = new DocumentGateway(services, router, replicas);
+        var router = gateways.router();
+        var replicas = gateways.replicas();
+        var documents = gateways.documents();
         var conflictLog = new ConflictLog(services, router, replicas);
         var statusCollector = new StatusCollector(services);
 
@@ -49,7 +48,7 @@ public final class HttpApi {
         routes.addAll(new DocumentRoutes(documents).getRoutes());
         routes.addAll(new ContentRoutes(services, documents).getRoutes());
         routes.addAll(new ScanRoutes(services, router, replicas, documents).getRoutes());
-        routes.addAll(new VerdictRoutes(services, router, replicas, documents).getRoutes());
+        routes.addAll(new VerdictRoutes(gateways.verdicts()).getRoutes());
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
         routes.addAll(new LossRoutes(services, router, replicas).getRoutes());
         routes.addAll(new ConflictRoutes(site, services.clock(), conflictLog).getRoutes());

@@ -57,7 +57,17 @@ final class StoreResponses {
             case TOO_LARGE -> ProblemCode.TOO_LARGE;
             case FORBIDDEN -> ProblemCode.FORBIDDEN;
             case PATH_EXISTS, PATH_MISMATCH -> ProblemCode.INVALID_STATE;
-            case INVALID, PATH_INVALID, VALUE_INVALID, READ_ONLY_ATTRIBUTE -> ProblemCode.INVALID_REQUEST;
+            case INVALID,
+                    PATH_INVALID,
+                    PATH_TOO_DEEP,
+                    VALUE_INVALID,
+                    VALUE_TOO_DEEP,
+                    DELTA_INVALID,
+                    NUMBER_TOO_LARGE,
+                    BODY_NOT_JSON,
+                    BODY_TOO_DEEP,
+                    BODY_NOT_NUMBER,
+                    READ_ONLY_ATTRIBUTE -> ProblemCode.INVALID_REQUEST;
         };
     }
 }

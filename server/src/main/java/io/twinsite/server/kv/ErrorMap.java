@@ -37,17 +37,22 @@ final class ErrorMap {
                         "Invalid argument. Limits: key_bytes=%d, lock_millis=%d"
                                 .formatted(Limits.MAX_KEY_BYTES, Limits.MAX_LOCK_MILLIS)),
                 describeStatus(
+                        KvStatus.BODY_NOT_NUMBER,
+                        "DELTA_BADVAL",
+                        "invalid-input",
+                        "The body is not an unsigned 64-bit integer"),
+                describeStatus(
                         KvStatus.NO_ACCESS, "EACCESS", "support", "The user's role does not permit the operation"),
                 describeStatus(
                         KvStatus.UNKNOWN_COMMAND,
                         "UNKNOWN_COMMAND",
                         "support",
-                        "Twinsite supports get, exists, upsert, insert, replace, remove, getAndLock, unlock, lookupIn and mutateIn"),
+                        "Twinsite supports get, exists, upsert, insert, replace, remove, increment, decrement, getAndLock, unlock, lookupIn and mutateIn"),
                 describeStatus(
                         KvStatus.NOT_SUPPORTED,
                         "NOT_SUPPORTED",
                         "support",
-                        "Twinsite does not support expiry (TTL), paths inside the body, or array and counter operations"),
+                        "Twinsite does not support expiry (TTL), array and counter operations on attributes, or most virtual attributes"),
                 describeStatus(
                         KvStatus.INTERNAL_ERROR,
                         "EINTERNAL",

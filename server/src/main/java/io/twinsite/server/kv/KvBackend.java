@@ -1,10 +1,14 @@
 package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** What the KV port needs from its node. Thread-safe. */
@@ -15,6 +19,12 @@ interface KvBackend {
 
     /** Called on the executor of the request's partition. */
     void submitRequest(Request request, Consumer<Response> callback);
+
+    /** Returns the executor that parses large bodies for lookups. */
+    Executor getLookupExecutor();
+
+    /** Finds the verdict of one of this site's writes, or fails with a {@link RefusedException}. */
+    CompletableFuture<Verdict> findVerdict(Key key, long timestamp);
 
     /** Returns the revision that {@link #createClusterMap} would report, without building the map. */
     MapRevision getMapRevision();

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.security.Authenticator;
 import java.util.List;
 import java.util.Set;
@@ -37,9 +38,10 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     private final AtomicLong refusedConnectionCount = new AtomicLong();
 
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
-    public KvChannelInitializer(NodeServices services, List<? extends EventExecutor> shardLoops) {
+    public KvChannelInitializer(
+            NodeServices services, VerdictGateway verdicts, List<? extends EventExecutor> shardLoops) {
         this(
-                new NodeBackend(services, shardLoops),
+                new NodeBackend(services, verdicts, shardLoops),
                 services.authenticator(),
                 services.createClientPortTls(),
                 KvLimits.createDefaultBudget());

@@ -10,7 +10,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvFrameParser;
 import io.twinsite.protocol.kv.KvHeader;
@@ -185,7 +184,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             return;
         }
         RequestDecoder.Command command = RequestDecoder.decodeCommand(frame, principal);
-        var encoder = new ResponseEncoder(reply, command.lookup(), session.hasFeature(KvFeature.VERSION_VECTORS));
+        var encoder = ResponseEncoder.createEncoder(reply, command.request(), command.lookup(), session);
         dispatcher.dispatchRequest(frame, command.request(), encoder);
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class KvSession {
     private static final String PLAIN_MECHANISM = "PLAIN";
     private static final Set<Integer> SUPPORTED_FEATURES = Set.of(
+            KvFeature.MUTATION_TOKENS,
             KvFeature.ATTRIBUTES,
             KvFeature.EXTENDED_ERRORS,
             KvFeature.SELECT_BUCKET,

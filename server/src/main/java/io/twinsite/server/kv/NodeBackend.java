@@ -1,20 +1,35 @@
 package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;
+import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.NodeServices;
+import io.twinsite.server.gateway.VerdictGateway;
+import io.twinsite.server.http.ApiException;
 import io.twinsite.shard.routing.LeaderDirectory.LeaderMap;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** Connects the KV port to a running node. */
-record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoops) implements KvBackend {
+record NodeBackend(NodeServices services, VerdictGateway verdicts, List<? extends EventExecutor> shardLoops)
+        implements KvBackend {
+    private static final int CORES_PER_LOOKUP_THREAD = 4;
+    private static final Executor LOOKUP_EXECUTOR = Executors.newFixedThreadPool(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOKUP_THREAD),
+            Thread.ofPlatform().name("lookup-", 0).daemon().factory());
+
     @Override
     public int getPartitionCount() {
         return services.config().partitionCount();
@@ -28,6 +43,16 @@ record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoo
     @Override
     public void submitRequest(Request request, Consumer<Response> callback) {
         services.shards().submitRequest(request, callback);
+    }
+
+    @Override
+    public Executor getLookupExecutor() {
+        return LOOKUP_EXECUTOR;
+    }
+
+    @Override
+    public CompletableFuture<Verdict> findVerdict(Key key, long timestamp) {
+        return CompletableFuture.supplyAsync(() -> queryVerdict(key, timestamp), Thread::startVirtualThread);
     }
 
     @Override
@@ -74,6 +99,14 @@ record NodeBackend(NodeServices services, List<? extends EventExecutor> shardLoo
                                 .containsNode(member.name().number()))
                 .toList();
         return activeMembers.isEmpty() ? List.of(services.config().getSelf()) : activeMembers;
+    }
+
+    private Verdict queryVerdict(Key key, long timestamp) {
+        try {
+            return verdicts.findVerdict(key, timestamp, Duration.ZERO);
+        } catch (ApiException unavailable) {
+            throw new RefusedException(KvStatus.TEMPORARY_FAILURE, String.valueOf(unavailable.getMessage()));
+        }
     }
 
     private static ClusterMap.Node toMapNode(Member member) {

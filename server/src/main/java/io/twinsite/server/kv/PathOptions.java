@@ -33,8 +33,8 @@ final class PathOptions {
 
     static RefusedException refuseSpec(PathSpec spec) {
         String reason = spec.isAttribute()
-                ? "attributes support only get, exists, insert, upsert, replace and remove"
-                : "a request may address the body only once and as a whole";
+                ? "attributes support only get, exists, count, insert, upsert, replace and remove"
+                : "the operation is unknown, or addresses the whole document beside another path";
         return new RefusedException(
                 KvStatus.NOT_SUPPORTED,
                 "%s: operation=0x%02x, path=%s".formatted(reason, spec.operation(), spec.path()));

@@ -18,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Validates and authorizes a document command, and translates it into a store request. */
 final class RequestDecoder {
     /** A store request, with the paths to extract from its response if the command is a lookup. */
-    record Command(Request request, @Nullable AttributeLookup lookup) {}
+    record Command(Request request, @Nullable PathLookup lookup) {}
 
     private static final int DEFAULT_LOCK_SECONDS = 15;
+
+    /** The expiry with which an increment or a decrement requires an existing document. */
+    private static final int EXPIRY_WITHOUT_CREATION = 0xFFFF_FFFF;
 
     // A framing item starts with its ID and its length, four bits each. Durability has a level and an optional timeout.
     private static final int DURABILITY_ITEM = 0x11;
@@ -42,7 +45,7 @@ final class RequestDecoder {
         validateOptions(frame);
         var key = new Key(frame.key());
         if (frame.opcode() == KvOpcode.LOOKUP_IN) {
-            var lookup = AttributeLookup.decodeLookup(frame);
+            var lookup = PathLookup.decodeLookup(frame);
             return new Command(new Request.Get(key, lookup.includesBody()), lookup);
         }
         return new Command(decodeRequest(frame, key, principal), null);
@@ -61,7 +64,7 @@ final class RequestDecoder {
             case KvOpcode.GET, KvOpcode.GET_METADATA, KvOpcode.LOOKUP_IN -> Permission.READ;
             case KvOpcode.MUTATE_IN -> Permission.IMPORT;
             case KvOpcode.UPSERT, KvOpcode.INSERT, KvOpcode.REPLACE, KvOpcode.REMOVE -> Permission.WRITE;
-            case KvOpcode.GET_AND_LOCK, KvOpcode.UNLOCK -> Permission.WRITE;
+            case KvOpcode.INCREMENT, KvOpcode.DECREMENT, KvOpcode.GET_AND_LOCK, KvOpcode.UNLOCK -> Permission.WRITE;
             default -> null;
         };
     }
@@ -71,7 +74,8 @@ final class RequestDecoder {
             case KvOpcode.UPSERT -> decodePut(frame, key, Condition.NONE);
             case KvOpcode.INSERT -> decodePut(frame, key, Condition.ABSENT);
             case KvOpcode.REPLACE -> decodePut(frame, key, Condition.EXISTS);
-            case KvOpcode.MUTATE_IN -> AttributeEditDecoder.decodeMutation(frame, key, principal);
+            case KvOpcode.MUTATE_IN -> MutateInDecoder.decodeMutation(frame, key, principal);
+            case KvOpcode.INCREMENT, KvOpcode.DECREMENT -> decodeIncrement(frame, key);
             case KvOpcode.GET_AND_LOCK -> decodeLock(frame, key);
             case KvOpcode.GET -> {
                 requireOnlyExtras(frame, 0);
@@ -111,6 +115,19 @@ final class RequestDecoder {
         requireNoExpiry(extras.readInt());
         return new Request.Write(
                 key, new Update.Put(flags, frame.value()), selectCondition(frame, conditionWithoutCas));
+    }
+
+    private static Request decodeIncrement(KvFrame frame, Key key) {
+        requireOnlyExtras(frame, 2 * Long.BYTES + Integer.BYTES);
+        var extras = new ByteReader(frame.extras());
+        var increment =
+                new Update.Increment(extras.readLong(), frame.opcode() == KvOpcode.DECREMENT, extras.readLong());
+        int expiry = extras.readInt();
+        if (expiry == EXPIRY_WITHOUT_CREATION) {
+            return new Request.Write(key, increment, selectCondition(frame, Condition.EXISTS));
+        }
+        requireNoExpiry(expiry);
+        return new Request.Write(key, increment, selectCondition(frame, Condition.NONE));
     }
 
     private static Request decodeLock(KvFrame frame, Key key) {

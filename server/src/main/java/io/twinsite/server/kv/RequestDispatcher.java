@@ -3,6 +3,7 @@ package io.twinsite.server.kv;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -10,11 +11,16 @@ import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.shard.TimedCallback;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Carries one connection's document commands to their shards, and the responses back. */
 final class RequestDispatcher {
     /** What a request holds while it waits for its response. By then the store accounts for its body. */
     private static final int PENDING_REQUEST_BYTES = 128;
+
+    /** A verdict query holds a virtual thread and calls to other nodes. */
+    private static final int PENDING_VERDICT_BYTES = 16 << 10;
 
     private final KvBackend backend;
     private final Channel channel;
@@ -40,6 +46,17 @@ final class RequestDispatcher {
         if (frame.partitionOrStatus() != partition) {
             throw new MalformedDataException("partition does not match the key: partition=%d, expected=%d"
                     .formatted(frame.partitionOrStatus(), partition));
+        }
+        Long verdictTimestamp =
+                encoder.lookup() == null ? null : encoder.lookup().findVerdictTimestamp();
+        if (verdictTimestamp != null) {
+            ReplyFactory reply = encoder.reply();
+            sendWhenComplete(
+                    reply,
+                    PENDING_VERDICT_BYTES,
+                    () -> backend.findVerdict(request.key(), verdictTimestamp)
+                            .thenApply(verdict -> PathLookup.createVerdictResponse(reply, verdict)));
+            return;
         }
         int pendingBytes = PENDING_REQUEST_BYTES + (encoder.lookup() == null ? 0 : frame.value().length);
         account.reserveBytes(pendingBytes);
@@ -85,6 +102,17 @@ final class RequestDispatcher {
             });
             return;
         }
+        if (encoder.lookup() != null && response instanceof Response.Found found) {
+            int bodyBytes = found.document().content().body().length;
+            if (bodyBytes > BodyScan.STEP_BYTES && encoder.lookup().parsesBody()) {
+                sendWhenComplete(
+                        reply,
+                        bodyBytes,
+                        () -> CompletableFuture.supplyAsync(
+                                () -> encoder.encodeResponse(found), backend.getLookupExecutor()));
+                return;
+            }
+        }
         KvFrame frame = encoder.encodeResponse(response);
         switch (response) {
             case Response.Found _ -> sendDocument(reply, frame, KvStatus.TEMPORARY_FAILURE);
@@ -92,6 +120,24 @@ final class RequestDispatcher {
             case Response.LockGranted _ -> sendDocument(reply, frame, KvStatus.AMBIGUOUS);
             default -> writer.sendFrame(frame);
         }
+    }
+
+    /** Starts a read that holds {@code sizeBytes} outside the shard's thread, unless that exceeds the buffer budget. */
+    private void sendWhenComplete(ReplyFactory reply, int sizeBytes, Supplier<CompletableFuture<KvFrame>> read) {
+        if (!account.tryReserve(sizeBytes)) {
+            writer.sendFrame(reply.createError(KvStatus.TEMPORARY_FAILURE, account.describeExhaustion(sizeBytes)));
+            return;
+        }
+        var _ = read.get().whenComplete((frame, failure) -> {
+            account.releaseBytes(sizeBytes);
+            if (failure == null) {
+                sendDocument(reply, frame, KvStatus.TEMPORARY_FAILURE);
+            } else if (failure.getCause() instanceof RefusedException refusal) {
+                writer.sendFrame(reply.createError(refusal.getStatus(), String.valueOf(refusal.getMessage())));
+            } else {
+                channel.pipeline().fireExceptionCaught(failure);
+            }
+        });
     }
 
     private void sendDocument(ReplyFactory reply, KvFrame frame, int overloadStatus) {

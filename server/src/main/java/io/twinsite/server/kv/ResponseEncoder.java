@@ -2,15 +2,23 @@ package io.twinsite.server.kv;
 
 import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Response.Counted.Counter;
+import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.protocol.kv.PathResult;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,23 +26,83 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lookup the paths to extract, if the command is a lookup
  * @param includeVector whether the client negotiated {@link KvFeature#VERSION_VECTORS}
+ * @param includeToken whether the client negotiated {@link KvFeature#MUTATION_TOKENS}
+ * @param hasZeroToken whether the command names only local attributes
  */
-record ResponseEncoder(ReplyFactory reply, @Nullable AttributeLookup lookup, boolean includeVector) {
+record ResponseEncoder(
+        ReplyFactory reply,
+        @Nullable PathLookup lookup,
+        boolean includeVector,
+        boolean includeToken,
+        boolean hasZeroToken) {
     private static final int METADATA_EXTRAS_BYTES = 21;
     private static final int NO_EXPIRY = 0;
     private static final int VECTOR_BYTES = 2 * Long.BYTES;
+    private static final byte[] ZERO_TOKEN = new byte[2 * Long.BYTES];
+
+    static ResponseEncoder createEncoder(
+            ReplyFactory reply, Request request, @Nullable PathLookup lookup, KvSession session) {
+        boolean includeToken = session.hasFeature(KvFeature.MUTATION_TOKENS);
+        boolean hasZeroToken = includeToken && namesOnlyLocalAttributes(request);
+        return new ResponseEncoder(
+                reply, lookup, session.hasFeature(KvFeature.VERSION_VECTORS), includeToken, hasZeroToken);
+    }
 
     KvFrame encodeResponse(Response response) {
         return switch (response) {
-            case Response.Written written ->
-                reply.createResponse(
-                        KvStatus.SUCCESS, written.cas(), appendVector(NO_BYTES, written.vector()), NO_BYTES);
+            case Response.Written written -> encodeWritten(written, NO_BYTES);
+            case Response.Counted counted -> encodeWritten(counted.written(), encodeCounters(counted.counters()));
             case Response.Found found -> lookup == null ? encodeFound(found) : lookup.createResponse(reply, found);
             case Response.Failure failure -> encodeFailure(failure);
             case Response.LockGranted lock -> encodeDocument(lock.document(), lock.token());
             case Response.Unlocked _ -> reply.createResponse(KvStatus.SUCCESS);
             default -> throw new IllegalStateException("no KV command has this response: response=" + response);
         };
+    }
+
+    // The request is not yet validated, so its paths are not parsed.
+    private static boolean namesOnlyLocalAttributes(Request request) {
+        if (!(request instanceof Request.Write write && write.update() instanceof Update.Edit edit)) {
+            return false;
+        }
+        for (int index = 0; index < edit.edits().size(); index++) {
+            if (!Attributes.isLocalName(edit.edits().get(index).path().replace("`", ""))) {
+                return false;
+            }
+        }
+        return edit.body() == null;
+    }
+
+    private KvFrame encodeWritten(Response.Written written, byte[] value) {
+        long timestamp = hasZeroToken ? 0 : written.version().timestamp();
+        if (includeToken && !includeVector && timestamp == written.cas()) {
+            return KvFrame.createCasTokenResponse(reply.opcode(), reply.opaque(), written.cas(), value);
+        }
+        byte[] extras = appendVector(includeToken ? encodeToken(timestamp) : NO_BYTES, written.vector());
+        return reply.createResponse(KvStatus.SUCCESS, written.cas(), extras, value);
+    }
+
+    private static byte[] encodeToken(long timestamp) {
+        return timestamp == 0
+                ? ZERO_TOKEN
+                : ByteBuffer.allocate(ZERO_TOKEN.length)
+                        .putLong(Long.BYTES, timestamp)
+                        .array();
+    }
+
+    private byte[] encodeCounters(List<Counter> counters) {
+        var writer = new ByteWriter();
+        for (Counter counter : counters) {
+            if (reply.opcode() == KvOpcode.MUTATE_IN) {
+                byte[] text = Long.toString(counter.value()).getBytes(StandardCharsets.UTF_8);
+                byte[] result = PathResult.encodeResults(List.of(new PathResult(KvStatus.SUCCESS, text)));
+                writer.writeByte(counter.editIndex());
+                writer.writeRaw(result, 0, result.length);
+            } else {
+                writer.writeLong(counter.value());
+            }
+        }
+        return writer.toByteArray();
     }
 
     private KvFrame encodeFound(Response.Found found) {
@@ -89,7 +157,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable AttributeLookup lookup, boo
                 : reply.createError(status, failure.message());
     }
 
-    private static int getStatus(ErrorCode code) {
+    static int getStatus(ErrorCode code) {
         return switch (code) {
             case NOT_FOUND -> KvStatus.NOT_FOUND;
             case EXISTS, CAS_MISMATCH, LOST_TO_HOLDER -> KvStatus.EXISTS;
@@ -107,6 +175,13 @@ record ResponseEncoder(ReplyFactory reply, @Nullable AttributeLookup lookup, boo
             case PATH_MISMATCH -> KvStatus.PATH_MISMATCH;
             case PATH_INVALID -> KvStatus.PATH_INVALID;
             case VALUE_INVALID -> KvStatus.PATH_VALUE_INVALID;
+            case PATH_TOO_DEEP -> KvStatus.PATH_TOO_DEEP;
+            case VALUE_TOO_DEEP -> KvStatus.VALUE_TOO_DEEP;
+            case DELTA_INVALID -> KvStatus.DELTA_INVALID;
+            case NUMBER_TOO_LARGE -> KvStatus.NUMBER_TOO_LARGE;
+            case BODY_NOT_JSON -> KvStatus.BODY_NOT_JSON;
+            case BODY_TOO_DEEP -> KvStatus.BODY_TOO_DEEP;
+            case BODY_NOT_NUMBER -> KvStatus.BODY_NOT_NUMBER;
             case READ_ONLY_ATTRIBUTE -> KvStatus.READ_ONLY_ATTRIBUTE;
         };
     }

@@ -37,6 +37,7 @@ import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.server.NodeServices;
 import io.twinsite.server.SystemClock;
+import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.health.HealthService;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.peer.ClusterMembers;
@@ -93,7 +94,10 @@ class OpenApiTest {
                 }));
 
         NodeServices services = createIdleServices();
-        assertThat(HttpApi.createRoutes(services, new MembershipService(services, ClusterVersion.createLatest())))
+        assertThat(HttpApi.createRoutes(
+                        services,
+                        Gateways.createGateways(services),
+                        new MembershipService(services, ClusterVersion.createLatest())))
                 .map(route -> new Operation(
                         toLowerCase(route.method()),
                         route.pathTemplate(),

@@ -2,17 +2,23 @@ package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Records requests, which the test then answers in any order. */
 final class FakeBackend implements KvBackend {
     final List<Request> requests = new ArrayList<>();
+    final List<Runnable> lookupTasks = new ArrayList<>();
+    final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
     private final List<Consumer<Response>> callbacks = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
@@ -45,6 +51,16 @@ final class FakeBackend implements KvBackend {
     public void submitRequest(Request request, Consumer<Response> callback) {
         requests.add(request);
         callbacks.add(callback);
+    }
+
+    @Override
+    public Executor getLookupExecutor() {
+        return lookupTasks::add;
+    }
+
+    @Override
+    public CompletableFuture<Verdict> findVerdict(Key key, long timestamp) {
+        return verdict;
     }
 
     @Override

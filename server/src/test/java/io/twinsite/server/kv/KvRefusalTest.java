@@ -96,12 +96,17 @@ class KvRefusalTest {
             0xd1 | 0000003c         | c8040001000000016131                 | 0x83 | expiry=60
             0xd1 | 08               | c8040001000000016131                 | 0x83 | document_flags=0x08
             0xd1 | 03               | c8040001000000016131                 | 0x04 | both insert and upsert
-            0xd1 | ''               | c8000001000000016131                 | 0x83 | as a whole
+            0xd1 | ''               | c80000010000000161310100000000000000 | 0x83 | beside another path
+            0xd1 | ''               | c80000010000000161310400000000000000 | 0x83 | beside another path
+            0xd1 | ''               | c8100001000000016131                 | 0x83 | path_flags=0x10
+            0xd1 | ''               | c90000010000000061c90400010000000061 | 0x04 | must precede
+            0x05 | 00               | ''                                   | 0x04 | extras_bytes=1, expected=20
             0xd1 | ''               | cf040001000000016131                 | 0x83 | operation=0xcf, path=a
             0xd1 | ''               | c80400017fffffff6131                 | 0x04 | truncated
             0xd1 | ''               | c80400010000000161ff                 | 0x04 | not valid UTF-8
             0xd1 | ''               | 0100000000000000c8040001000000016131 | 0x04 | must be the last path
-            0xd0 | ''               | 0000000000000000                     | 0x83 | only once
+            0xd0 | ''               | c504000a24766572646963742e78         | 0x04 | path=$verdict.x
+            0xd0 | ''               | c504000a24766572646963742e3100000000 | 0x04 | a single get
             0xd0 | ''               | c504000124                           | 0x83 | path=$
             """)
     void refusesInvalidCommand(int opcode, String extras, String value, int expectedStatus, String expectedText) {
@@ -145,6 +150,8 @@ class KvRefusalTest {
         "IMPORTER, 0x02",
         "IMPORTER, 0x03",
         "IMPORTER, 0x04",
+        "IMPORTER, 0x05",
+        "IMPORTER, 0x06",
         "IMPORTER, 0x94",
         "IMPORTER, 0x95"
     })

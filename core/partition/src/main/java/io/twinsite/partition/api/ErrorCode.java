@@ -26,11 +26,20 @@ public enum ErrorCode {
     INVALID,
     PATH_NOT_FOUND,
     PATH_EXISTS,
-    /** A component of an attribute path is not a JSON object. */
+    /** A value on the path does not have the type that the path or the operation needs. */
     PATH_MISMATCH,
     PATH_INVALID,
-    /** An attribute value is not JSON, or is an unknown macro. */
+    PATH_TOO_DEEP,
+    /** A value is not JSON or is an unknown macro, or a counter would overflow. */
     VALUE_INVALID,
+    VALUE_TOO_DEEP,
+    DELTA_INVALID,
+    /** The counter at a path is outside the signed 64-bit range. */
+    NUMBER_TOO_LARGE,
+    BODY_NOT_JSON,
+    BODY_TOO_DEEP,
+    /** An increment found a body that is not an unsigned 64-bit integer. */
+    BODY_NOT_NUMBER,
     /** The attribute is {@code _vv}, or its name starts with a dollar sign. */
     READ_ONLY_ATTRIBUTE,
     /** The stored document is damaged, and no identical copy is reachable. */

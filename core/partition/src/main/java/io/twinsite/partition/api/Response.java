@@ -3,6 +3,7 @@ package io.twinsite.partition.api;
 import io.twinsite.model.Document;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import java.util.List;
 
 /** The single answer to a request, delivered on the partition's shard thread. */
 public sealed interface Response {
@@ -21,6 +22,12 @@ public sealed interface Response {
     /** A committed write or import, with the document's vector after it. */
     record Written(Version version, long cas, VersionVector vector) implements Response {}
 
+    /** A committed write that changed counters, with their new values. */
+    record Counted(Written written, List<Counter> counters) implements Response {
+        /** {@code editIndex} is 0 for an {@link Update.Increment}. */
+        public record Counter(int editIndex, long value) {}
+    }
+
     /** A write that is durably queued behind a lock. */
     record Queued() implements Response {}
 
@@ -36,7 +43,7 @@ public sealed interface Response {
     /**
      * A request that did not succeed.
      *
-     * @param editIndex the index of the {@link AttributeEdit} that failed, or {@link #NO_EDIT}
+     * @param editIndex the index of the edit that failed, or {@link #NO_EDIT}
      */
     record Failure(ErrorCode code, String message, int editIndex) implements Response {
         public static final int NO_EDIT = -1;

@@ -3,8 +3,44 @@ package io.twinsite.partition.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Request.Write} does. Local attributes change only where an {@link Edit} names them. */
+/** What a {@link Request.Write} does. Local attributes change only where an edit names them. */
 public sealed interface Update {
+    /** Returns whether the update keeps the parts of the document that it does not name. */
+    default boolean keepsContent() {
+        return !(this instanceof Put || this instanceof Delete);
+    }
+
+    /** Computes the new body from the current one when it lands. Needs cluster version 2 to join a lock's queue. */
+    sealed interface Transform extends Update {}
+
+    /**
+     * Changes attributes and then paths in the body, atomically. If the condition admits an absent document, creates it.
+     *
+     * @param bodyEdits not empty; their indexes in a response follow those of {@code attributeEdits}
+     */
+    record Patch(
+            List<AttributeEdit> attributeEdits,
+            List<BodyEdit> bodyEdits,
+            @Nullable BodyScan scan) implements Transform {
+        public Patch(List<AttributeEdit> attributeEdits, List<BodyEdit> bodyEdits) {
+            this(attributeEdits, bodyEdits, null);
+        }
+
+        /** Returns the size of the paths and values of {@code bodyEdits}. */
+        public int countBodyBytes() {
+            return bodyEdits.stream()
+                    .mapToInt(edit -> edit.path().length() + edit.json().length)
+                    .sum();
+        }
+    }
+
+    /**
+     * Changes a body that is an unsigned 64-bit decimal number. An increment wraps around, and a decrement stops at 0.
+     *
+     * @param initialValue the body of the new document, if the condition admits an absent one
+     */
+    record Increment(long delta, boolean decrements, long initialValue) implements Transform {}
+
     /** Replaces the flags and the body, and removes the user attributes. */
     record Put(int flags, byte[] body) implements Update {}
 

@@ -61,6 +61,13 @@ public final class DocumentWriter {
         return isCommitted(current) && getCommittedDocuments().estimateSizeBytes(key) <= maxBytes;
     }
 
+    /** Returns at least the stored size of the body and the user attributes. Reads no record. */
+    int estimateContentBytes(Key key, DocumentMetadata current) {
+        return isCommitted(current)
+                ? getCommittedDocuments().estimateSizeBytes(key)
+                : state.getContent(key).getSizeBytes();
+    }
+
     Attributes getUserAttributes(Key key, DocumentMetadata current) {
         var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
         return (document == null ? state.getContent(key) : document.content()).userAttributes();

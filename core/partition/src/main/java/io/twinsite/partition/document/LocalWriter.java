@@ -41,6 +41,7 @@ public final class LocalWriter {
     private final ConflictWriter conflicts;
     private final BodyEncoder bodyEncoder;
     private final Predicate<Key> isLost;
+    private final BodyTransformer transformer;
 
     private record EditResult(Content content, Attributes localAttributes, boolean isImport) {}
 
@@ -58,6 +59,11 @@ public final class LocalWriter {
         this.conflicts = conflicts;
         this.bodyEncoder = bodyEncoder;
         this.isLost = isLost;
+        this.transformer = new BodyTransformer(state, documents);
+    }
+
+    public BodyTransformer getTransformer() {
+        return transformer;
     }
 
     /** Returns whether {@link #applyWrite} would now read a record. {@code write} need not be valid. */
@@ -74,8 +80,11 @@ public final class LocalWriter {
             return failure;
         }
         long timestamp = Math.max(arrivalTimestamp, documents.getTimestampFloor(current) + 1);
-        return write.update() instanceof Update.Edit edit
-                ? applyEdit(key, current, edit, timestamp)
+        if (write.update() instanceof Update.Edit edit) {
+            return applyEdit(key, current, edit, timestamp);
+        }
+        return write.update() instanceof Update.Transform transform
+                ? applyTransform(key, current, transform, timestamp)
                 : storeWrite(key, current, timestamp, createContent(write.update()), current.localAttributes());
     }
 
@@ -97,7 +106,12 @@ public final class LocalWriter {
         var key = write.key();
         Content content;
         try {
-            content = write.update() instanceof Update.Edit edit
+            Update update = write.update() instanceof Update.Transform transform
+                    ? transformer
+                            .transformBody(key, documents.getMetadata(key), transform)
+                            .edit()
+                    : write.update();
+            content = update instanceof Update.Edit edit
                     ? evaluateEdit(key, documents.getMetadata(key), edit, timestamp)
                             .content()
                     : createContent(write.update());
@@ -174,6 +188,15 @@ public final class LocalWriter {
         var metadata = documents.writeLocal(key, current, version, content, localAttributes);
         state.getContext().countEvent(StoreCounter.LOCAL_WRITES);
         return new Response.Written(version, metadata.cas(), metadata.vector());
+    }
+
+    private Response applyTransform(Key key, DocumentMetadata current, Update.Transform transform, long timestamp) {
+        try {
+            var result = transformer.transformBody(key, current, transform);
+            return result.addCounters(applyEdit(key, current, result.edit(), timestamp));
+        } catch (RequestException exception) {
+            return exception.getFailure();
+        }
     }
 
     private Response applyEdit(Key key, DocumentMetadata current, Update.Edit edit, long timestamp) {

@@ -9,6 +9,7 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.partition.api.Update;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the faults of a request that do not depend on the document, so that they are reported before it is accepted. */
@@ -24,7 +25,10 @@ public final class RequestValidator {
             if (write.update() instanceof Update.Put put) {
                 return validateBody(put.body());
             }
-            return write.update() instanceof Update.Edit edit ? validateEdit(edit, write.condition()) : null;
+            if (write.update() instanceof Update.Edit edit) {
+                return validateEdit(edit, write.condition());
+            }
+            return write.update() instanceof Update.Patch patch ? validateAttributeEdits(patch.attributeEdits()) : null;
         }
         if (request instanceof Request.Lock lock
                 && (lock.durationMillis() < 1 || lock.durationMillis() > Limits.MAX_LOCK_MILLIS)) {
@@ -45,7 +49,7 @@ public final class RequestValidator {
                                 .formatted(sizeBytes, Limits.MAX_ATTRIBUTE_BYTES));
     }
 
-    private static @Nullable Failure validateBody(byte[] body) {
+    static @Nullable Failure validateBody(byte[] body) {
         return body.length <= Limits.MAX_BODY_BYTES
                 ? null
                 : new Failure(
@@ -53,8 +57,7 @@ public final class RequestValidator {
                         "body is too large: body_bytes=%d, limit=%d".formatted(body.length, Limits.MAX_BODY_BYTES));
     }
 
-    private static @Nullable Failure validateEdit(Update.Edit update, Condition condition) {
-        var edits = update.edits();
+    private static @Nullable Failure validateAttributeEdits(List<AttributeEdit> edits) {
         long jsonLength = 0;
         for (int index = 0; index < edits.size(); index++) {
             jsonLength += edits.get(index).json().length();
@@ -63,6 +66,12 @@ public final class RequestValidator {
         for (int index = 0; failure == null && index < edits.size(); index++) {
             failure = validateAttributeEdit(edits.get(index), index);
         }
+        return failure;
+    }
+
+    private static @Nullable Failure validateEdit(Update.Edit update, Condition condition) {
+        var edits = update.edits();
+        var failure = validateAttributeEdits(edits);
         if (failure != null || update.body() == null) {
             return failure;
         }

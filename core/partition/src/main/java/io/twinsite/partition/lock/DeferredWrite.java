@@ -16,6 +16,11 @@ sealed interface DeferredWrite {
         };
     }
 
+    /** Returns what the entry counts for in its queue's size, beyond its own encoding. See {@link PatchCosts}. */
+    default int chargedBytes() {
+        return 0;
+    }
+
     /**
      * A client's write, which keeps the hybrid timestamp of its arrival.
      *
@@ -24,7 +29,8 @@ sealed interface DeferredWrite {
     record Local(
             Request.Write write,
             long arrivalTimestamp,
-            @Nullable ReplyAddress replyAddress) implements DeferredWrite {}
+            @Nullable ReplyAddress replyAddress,
+            int chargedBytes) implements DeferredWrite {}
 
     /** A write or purge marker from the other site. */
     record Replicated(Mutation mutation) implements DeferredWrite {}

@@ -6,6 +6,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.BodyEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
@@ -21,6 +22,8 @@ final class DeferredWriteCodec {
     private static final int LOCAL_DELETE = 3;
     private static final int LOCAL_EDIT = 4;
     private static final int LOCAL_EDIT_WITH_FLAGS = 5;
+    private static final int LOCAL_PATCH = 6;
+    private static final int LOCAL_INCREMENT = 7;
 
     // An element's index is its code in the disk format.
     private static final List<Condition.Kind> CONDITION_KINDS =
@@ -30,6 +33,16 @@ final class DeferredWriteCodec {
             AttributeEdit.Operation.INSERT,
             AttributeEdit.Operation.REPLACE,
             AttributeEdit.Operation.REMOVE);
+    private static final List<BodyEdit.Operation> BODY_OPERATIONS = List.of(
+            BodyEdit.Operation.UPSERT,
+            BodyEdit.Operation.INSERT,
+            BodyEdit.Operation.REPLACE,
+            BodyEdit.Operation.REMOVE,
+            BodyEdit.Operation.ARRAY_APPEND,
+            BodyEdit.Operation.ARRAY_PREPEND,
+            BodyEdit.Operation.ARRAY_INSERT,
+            BodyEdit.Operation.ARRAY_ADD_UNIQUE,
+            BodyEdit.Operation.COUNTER);
 
     private DeferredWriteCodec() {}
 
@@ -48,7 +61,7 @@ final class DeferredWriteCodec {
                 replicated.mutation().writeTo(writer);
             }
             case DeferredWrite.Local local -> {
-                writeUpdate(local.write().update(), writer);
+                writeUpdate(local, writer);
                 writer.writeByte(
                         CONDITION_KINDS.indexOf(local.write().condition().kind()));
                 writer.writeVarLong(local.write().condition().cas());
@@ -73,16 +86,24 @@ final class DeferredWriteCodec {
             case LOCAL_DELETE -> new Update.Delete();
             case LOCAL_EDIT -> readEdit(reader, null);
             case LOCAL_EDIT_WITH_FLAGS -> readEdit(reader, reader.readInt());
+            case LOCAL_PATCH -> new Update.Patch(readAttributeEdits(reader), readBodyEdits(reader));
+            case LOCAL_INCREMENT -> new Update.Increment(reader.readLong(), reader.readBoolean(), reader.readLong());
             default -> throw new MalformedDataException("unknown deferred write: code=" + code);
         };
+        int chargedBytes = code == LOCAL_PATCH ? reader.readVarInt() : 0;
         var condition = new Condition(readCode(reader, CONDITION_KINDS), reader.readVarLong());
         long arrivalTimestamp = reader.readLong();
         var replyAddress = reader.hasRemaining() ? new ReplyAddress(reader.readVarInt(), reader.readLong()) : null;
-        return new DeferredWrite.Local(new Request.Write(key, update, condition), arrivalTimestamp, replyAddress);
+        return new DeferredWrite.Local(
+                new Request.Write(key, update, condition), arrivalTimestamp, replyAddress, chargedBytes);
     }
 
-    private static void writeUpdate(Update update, ByteWriter writer) {
-        switch (update) {
+    static boolean isPatch(byte[] value) {
+        return value.length > 0 && value[0] == LOCAL_PATCH;
+    }
+
+    private static void writeUpdate(DeferredWrite.Local local, ByteWriter writer) {
+        switch (local.write().update()) {
             case Update.Put put -> {
                 writer.writeByte(LOCAL_PUT);
                 writer.writeInt(put.flags());
@@ -90,6 +111,16 @@ final class DeferredWriteCodec {
             }
             case Update.Delete() -> writer.writeByte(LOCAL_DELETE);
             case Update.Edit edit -> writeEdit(edit, writer);
+            case Update.Patch patch -> {
+                writePatch(patch, writer);
+                writer.writeVarLong(local.chargedBytes());
+            }
+            case Update.Increment increment -> {
+                writer.writeByte(LOCAL_INCREMENT);
+                writer.writeLong(increment.delta());
+                writer.writeBoolean(increment.decrements());
+                writer.writeLong(increment.initialValue());
+            }
         }
     }
 
@@ -100,19 +131,57 @@ final class DeferredWriteCodec {
             writer.writeByte(LOCAL_EDIT_WITH_FLAGS);
             writer.writeInt(update.flags());
         }
-        writer.writeVarLong(update.edits().size());
-        for (var edit : update.edits()) {
+        writeAttributeEdits(update.edits(), writer);
+        writer.writeBoolean(update.body() != null);
+        if (update.body() != null) {
+            writer.writeBytes(update.body());
+        }
+        writer.writeBoolean(update.importOnly());
+    }
+
+    private static void writeAttributeEdits(List<AttributeEdit> edits, ByteWriter writer) {
+        writer.writeVarLong(edits.size());
+        for (var edit : edits) {
             writer.writeByte(OPERATIONS.indexOf(edit.operation()));
             writer.writeString(edit.path());
             writer.writeString(edit.json());
             writer.writeBoolean(edit.createParents());
             writer.writeBoolean(edit.expandMacro());
         }
-        writer.writeBoolean(update.body() != null);
-        if (update.body() != null) {
-            writer.writeBytes(update.body());
+    }
+
+    private static void writePatch(Update.Patch patch, ByteWriter writer) {
+        writer.writeByte(LOCAL_PATCH);
+        writeAttributeEdits(patch.attributeEdits(), writer);
+        writer.writeVarLong(patch.bodyEdits().size());
+        for (var edit : patch.bodyEdits()) {
+            writer.writeByte(BODY_OPERATIONS.indexOf(edit.operation()));
+            writer.writeString(edit.path());
+            writer.writeBytes(edit.json());
+            writer.writeBoolean(edit.createParents());
         }
-        writer.writeBoolean(update.importOnly());
+    }
+
+    private static List<AttributeEdit> readAttributeEdits(ByteReader reader) {
+        var edits = new ArrayList<AttributeEdit>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            edits.add(new AttributeEdit(
+                    readCode(reader, OPERATIONS),
+                    reader.readString(),
+                    reader.readString(),
+                    reader.readBoolean(),
+                    reader.readBoolean()));
+        }
+        return edits;
+    }
+
+    private static List<BodyEdit> readBodyEdits(ByteReader reader) {
+        var edits = new ArrayList<BodyEdit>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            edits.add(new BodyEdit(
+                    readCode(reader, BODY_OPERATIONS), reader.readString(), reader.readBytes(), reader.readBoolean()));
+        }
+        return edits;
     }
 
     private static <T> T readCode(ByteReader reader, List<T> valuesByCode) {
@@ -125,15 +194,7 @@ final class DeferredWriteCodec {
     }
 
     private static Update.Edit readEdit(ByteReader reader, @Nullable Integer flags) {
-        var edits = new ArrayList<AttributeEdit>();
-        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            edits.add(new AttributeEdit(
-                    readCode(reader, OPERATIONS),
-                    reader.readString(),
-                    reader.readString(),
-                    reader.readBoolean(),
-                    reader.readBoolean()));
-        }
+        var edits = readAttributeEdits(reader);
         return new Update.Edit(edits, reader.readBoolean() ? reader.readBytes() : null, reader.readBoolean(), flags);
     }
 }

@@ -6,6 +6,7 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -44,6 +45,9 @@ final class DocumentLock {
     private final PendingLoads loads = new PendingLoads();
     private TimerQueue.@Nullable Timer expiryTimer;
     private @Nullable QueuedLock queuedLock;
+
+    /** The scan for the patch at the head of the queue, while it is in progress. */
+    private @Nullable BodyScan headScan;
 
     /**
      * A lock request that waits for the entries before {@code position}. It is not replicated: after a failover no
@@ -137,7 +141,8 @@ final class DocumentLock {
         long timestamp =
                 Math.max(services.partitionClock().issueTimestamp(), timestampFloor + 1) + lockRecord.getQueueLength();
         var response = services.localWriter().applyWrite(new Request.Write(key, update, Condition.NONE), timestamp);
-        if (response instanceof Response.Written written) {
+        Response outcome = response instanceof Response.Counted counted ? counted.written() : response;
+        if (outcome instanceof Response.Written written) {
             // An import leaves the version unchanged, and beats no write.
             if (written.version().isNewerThan(before.version())) {
                 holderContent.releaseContent();
@@ -155,7 +160,11 @@ final class DocumentLock {
 
     /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
     Response.@Nullable Failure deferLocalWrite(Request.Write write, @Nullable Consumer<Response> callback) {
-        var refusal = queue.addLocalWrite(write, services.partitionClock().issueTimestamp(), callback);
+        var refusal = queue.addLocalWrite(
+                write,
+                services.partitionClock().issueTimestamp(),
+                services.localWriter().getTransformer(),
+                callback);
         if (refusal == null) {
             saveRecord();
             startDrainIfUnlocked();
@@ -222,7 +231,7 @@ final class DocumentLock {
             while (canDrain()
                     && workQueue.hasBudget()
                     && services.winners().hasCapacityFor(key)
-                    && queue.tryReadHead(loads)) {
+                    && tryPrepareHead(workQueue)) {
                 holderContent.applyHead(queue.removeHead(), this::applyDeferredWrite);
                 grantQueuedLockIfNext();
             }
@@ -236,6 +245,26 @@ final class DocumentLock {
         return canDrain();
     }
 
+    /** Reads the head and, for a patch, parses a large body. Returns false if that needs another batch. */
+    private boolean tryPrepareHead(WorkQueue workQueue) {
+        if (headScan == null) {
+            if (!queue.tryReadHead(loads)) {
+                return false;
+            }
+            DeferredWrite.Local patch = queue.peekPatch();
+            if (patch != null && findLandingRefusal(patch, lockRecord.localWriteCount - 1) == null) {
+                headScan = services.localWriter().getTransformer().startScan(patch.write());
+            }
+        }
+        while (headScan != null && !headScan.runStep()) {
+            workQueue.consumeBudget(BodyScan.STEP_BYTES);
+            if (!workQueue.hasBudget()) {
+                return false;
+            }
+        }
+        return queue.tryReadHead(loads);
+    }
+
     private void applyDeferredWrite(WriteQueue.Head head) {
         switch (head.write()) {
             case DeferredWrite.Replicated replicated ->
@@ -245,6 +274,7 @@ final class DocumentLock {
                 try {
                     response = applyDeferredLocalWrite(local, head.position());
                 } finally {
+                    headScan = null;
                     if (head.replyAddress() != null) {
                         queue.getWaiters().sendAfterCommit(head.replyAddress(), response);
                     }
@@ -254,15 +284,20 @@ final class DocumentLock {
     }
 
     private Response applyDeferredLocalWrite(DeferredWrite.Local local, long position) {
+        var refusal = findLandingRefusal(local, lockRecord.localWriteCount);
+        if (refusal != null) {
+            return refusal;
+        }
+        Request.Write write = headScan == null ? local.write() : headScan.getWrite();
         var holderWrite = lockRecord.holderWrite;
         var cap = lockRecord.arrivalCap;
         long arrivalTimestamp =
                 cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
         if (holderWrite == null
                 || position >= holderWrite.endPosition()
-                || !services.localWriter().isBlindWrite(local.write())) {
+                || !services.localWriter().isBlindWrite(write)) {
             try {
-                return services.localWriter().applyWrite(local.write(), arrivalTimestamp);
+                return services.localWriter().applyWrite(write, arrivalTimestamp);
             } catch (DamagedDocumentException _) {
                 return services.damageGuard().createFailure(key);
             }
@@ -270,7 +305,15 @@ final class DocumentLock {
         long timestamp = cap == null
                 ? holderWrite.getLoserTimestamp(position, arrivalTimestamp)
                 : holderWrite.getCappedLoserTimestamp(position);
-        return services.localWriter().recordLoss(local.write(), timestamp, holderWrite.version(), holderWrite.vector());
+        return services.localWriter().recordLoss(write, timestamp, holderWrite.version(), holderWrite.vector());
+    }
+
+    private Response.@Nullable Failure findLandingRefusal(DeferredWrite.Local local, long remainingWriteCount) {
+        if (local.chargedBytes() == 0) {
+            return null;
+        }
+        int bodyBytes = services.localWriter().getTransformer().estimateBodyBytes(key);
+        return PatchCosts.checkLanding(local.chargedBytes(), bodyBytes, remainingWriteCount);
     }
 
     private void grantQueuedLockIfNext() {

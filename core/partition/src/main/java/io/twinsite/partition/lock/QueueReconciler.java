@@ -46,9 +46,9 @@ public record QueueReconciler(AppliedState state) {
         lockRecord.deleteEndPosition = lockRecord.tailPosition;
         for (long position = lockRecord.headPosition; position < lockRecord.tailPosition; position++) {
             byte[] value = readOrReplaceEntry(key, position);
-            lockRecord.queuedBytes += value.length;
-            lockRecord.localWriteCount +=
-                    DeferredWriteCodec.decodeValue(key, value) instanceof DeferredWrite.Local ? 1 : 0;
+            DeferredWrite write = DeferredWriteCodec.decodeValue(key, value);
+            lockRecord.queuedBytes += value.length + write.chargedBytes();
+            lockRecord.localWriteCount += write instanceof DeferredWrite.Local ? 1 : 0;
         }
         saveRecord(key, lockRecord);
         state.getHeader().addValue(HeaderField.LOCK_COUNT, lockRecord.isLocked() ? 1 : 0);
@@ -61,7 +61,7 @@ public record QueueReconciler(AppliedState state) {
         byte[] value = state.getTable(Table.QUEUES).getRecord(entryKey);
         if (value == null) {
             value = DeferredWriteCodec.encodeValue(
-                    new DeferredWrite.Local(new Request.Write(key, new Update.Delete(), FALSE_CONDITION), 0, null));
+                    new DeferredWrite.Local(new Request.Write(key, new Update.Delete(), FALSE_CONDITION), 0, null, 0));
             state.getTable(Table.QUEUES).putRecord(entryKey, value);
         }
         return value;

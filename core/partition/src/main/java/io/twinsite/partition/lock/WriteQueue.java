@@ -1,9 +1,13 @@
 package io.twinsite.partition.lock;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.document.BodyTransformer;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.partition.shard.DrainBudget;
@@ -31,6 +35,7 @@ final class WriteQueue {
     private final Key key;
     private final LockRecord lockRecord;
     private final QueueWaiters waiters;
+    private final PatchCosts patchCosts = new PatchCosts();
 
     /** The encoded entries from the head on. An entry never changes while it is queued. */
     private final ArrayDeque<byte[]> readAheadValues = new ArrayDeque<>(0);
@@ -53,14 +58,29 @@ final class WriteQueue {
         return lockRecord.deleteEndPosition > lockRecord.headPosition;
     }
 
-    /** Returns the refusal of a local write that exceeds a limit, or null if {@code write} is queued. */
+    /** Returns the refusal of a local write that exceeds a limit, or null if it is queued. */
     Response.@Nullable Failure addLocalWrite(
-            Request.Write request, long arrivalTimestamp, @Nullable Consumer<Response> callback) {
+            Request.Write request,
+            long arrivalTimestamp,
+            BodyTransformer transformer,
+            @Nullable Consumer<Response> callback) {
+        if (request.update() instanceof Update.Transform
+                && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+            return new Response.Failure(
+                    ErrorCode.OVERLOADED, "the document is locked, and queueing this write needs cluster_version=2");
+        }
+        int chargedBytes = request.update() instanceof Update.Patch patch
+                ? patchCosts.estimateChargeBytes(transformer.estimateBodyBytes(key), patch.countBodyBytes())
+                : 0;
         var address = state.getContext().getDeferredReplies().allocateAddress();
         var write = new DeferredWrite.Local(
-                request, arrivalTimestamp, callback != null && waiters.areAddressesStored() ? address : null);
+                request,
+                arrivalTimestamp,
+                callback != null && waiters.areAddressesStored() ? address : null,
+                chargedBytes);
         byte[] value = DeferredWriteCodec.encodeValue(write);
-        var refusal = admission.checkDeferral(lockRecord.localWriteCount, estimateDrainNanos(), value.length);
+        var refusal =
+                admission.checkDeferral(lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes);
         if (refusal != null) {
             return refusal;
         }
@@ -88,14 +108,26 @@ final class WriteQueue {
         return true;
     }
 
+    /** Returns the head that {@link #tryReadHead} has read if it is a patch, and otherwise null. */
+    DeferredWrite.@Nullable Local peekPatch() {
+        byte[] value = readAheadValues.element();
+        return DeferredWriteCodec.isPatch(value)
+                ? (DeferredWrite.Local) DeferredWriteCodec.decodeValue(key, value)
+                : null;
+    }
+
     Head removeHead() {
         long position = lockRecord.headPosition++;
         byte[] recordKey = DeferredWriteCodec.encodeKey(key, position);
         byte[] value = readAheadValues.remove();
         state.deleteRecord(Table.QUEUES, recordKey);
-        state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).consumeBudget(value.length);
         var write = DeferredWriteCodec.decodeValue(key, value);
-        updateCounts(write, -1, -value.length);
+        int sizeBytes = value.length + write.chargedBytes();
+        state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).consumeBudget(sizeBytes);
+        updateCounts(write, -1, -sizeBytes);
+        if (lockRecord.getQueueLength() == 0) {
+            patchCosts.recordEmptyQueue();
+        }
         return new Head(position, write, waiters.removeWaiter(position, write));
     }
 
@@ -117,7 +149,8 @@ final class WriteQueue {
         }
         state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
         state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).extendBudget(value.length);
-        updateCounts(write, 1, value.length);
+        updateCounts(write, 1, value.length + write.chargedBytes());
+        patchCosts.recordEntry(value.length, DeferredWriteCodec.isPatch(value));
     }
 
     private byte[] readHead() {

@@ -115,19 +115,19 @@ public final class StaleReadGuard {
         }
     }
 
-    // An edit keeps the parts of the document that it does not name.
     private static boolean dependsOnDocument(Request request) {
         return request instanceof Request.Write write
-                ? write.condition().kind() != Condition.Kind.NONE || write.update() instanceof Update.Edit
+                ? write.condition().kind() != Condition.Kind.NONE
+                        || write.update().keepsContent()
                 : !(request instanceof Request.Unlock);
     }
 
     private static int countBodyBytes(Update update) {
-        byte[] body = switch (update) {
-            case Update.Put put -> put.body();
-            case Update.Edit edit -> edit.body();
-            case Update.Delete _ -> null;
+        return switch (update) {
+            case Update.Put put -> put.body().length;
+            case Update.Edit edit -> edit.body() == null ? 0 : edit.body().length;
+            case Update.Patch patch -> patch.countBodyBytes();
+            case Update.Delete _, Update.Increment _ -> 0;
         };
-        return body == null ? 0 : body.length;
     }
 }

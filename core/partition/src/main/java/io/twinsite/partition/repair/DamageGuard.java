@@ -180,7 +180,7 @@ public final class DamageGuard {
     private static boolean replacesDocument(Request request) {
         return request instanceof Request.Write write
                 && write.condition().kind() == Condition.Kind.NONE
-                && !(write.update() instanceof Update.Edit);
+                && !write.update().keepsContent();
     }
 
     // The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its

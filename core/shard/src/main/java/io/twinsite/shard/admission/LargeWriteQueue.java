@@ -5,9 +5,11 @@ import static io.twinsite.shard.admission.RequestSizes.getBodyBytes;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
 /**
  * Paces a shard's large writes. Each one occupies the peer connections and the write-ahead log until it commits, so
  * they start one after another and, while other requests arrive, with pauses between them (journal/large-bodies.md).
- * Requests for one key keep their order.
+ * Requests for one key keep their order. A patch is as large as the body that it rewrites, which is parsed while it waits.
  */
 final class LargeWriteQueue {
     static final int MIN_LARGE_BODY_BYTES = 256 << 10;
@@ -36,6 +38,12 @@ final class LargeWriteQueue {
         /** Runs {@code action} as a later input of the shard. */
         void runAfterDelay(long delayNanos, Runnable action);
 
+        /** Returns about the stored size of the document. */
+        int estimateStoredBytes(Key key);
+
+        /** Runs the {@link BodyScan} of a patch in later turns, and then passes the write to submit to {@code onScanned}. */
+        void scanBody(Request.Write write, Consumer<Request> onScanned);
+
         long getMonotonicNanos();
     }
 
@@ -48,6 +56,7 @@ final class LargeWriteQueue {
     private int waitingBytes;
     private int windowUsedBytes;
     private boolean hasSeenSmallRequest;
+    private boolean isScanningHead;
 
     /** The pauses grow with {@code shardCount}, because all shards of a node share its write-ahead log. */
     LargeWriteQueue(Host host, int shardCount) {
@@ -56,10 +65,15 @@ final class LargeWriteQueue {
     }
 
     void submitRequest(Request request, Consumer<Response> callback) {
-        if (!canStart(request) || (waitingBytes > 0 && waitingCountsByKey.containsKey(request.key()))) {
-            enqueueRequest(new WaitingRequest(request, callback, estimateHeapBytes(request)));
-        } else {
-            startRequest(request, callback);
+        int bodyBytes = estimateBodyBytes(request);
+        boolean needsScan = needsScan(request, bodyBytes);
+        if (!needsScan && canStart(bodyBytes) && !(waitingBytes > 0 && waitingCountsByKey.containsKey(request.key()))) {
+            startRequest(request, callback, bodyBytes);
+            return;
+        }
+        enqueueRequest(new WaitingRequest(request, callback, Math.max(bodyBytes, estimateHeapBytes(request))));
+        if (needsScan) {
+            startWaitingRequests();
         }
     }
 
@@ -75,8 +89,7 @@ final class LargeWriteQueue {
         waitingCountsByKey.merge(waiting.request().key(), 1, Integer::sum);
     }
 
-    private void startRequest(Request request, Consumer<Response> callback) {
-        int bodyBytes = getBodyBytes(request);
+    private void startRequest(Request request, Consumer<Response> callback, int bodyBytes) {
         host.submitRequest(request, callback);
         if (bodyBytes < MIN_LARGE_BODY_BYTES) {
             hasSeenSmallRequest = true;
@@ -96,19 +109,53 @@ final class LargeWriteQueue {
     private void releaseWindow(int bodyBytes) {
         windowUsedBytes -= bodyBytes;
         hasSeenSmallRequest = false;
-        while (!waitingRequests.isEmpty() && canStart(waitingRequests.getFirst().request())) {
-            WaitingRequest waiting = waitingRequests.removeFirst();
-            waitingBytes -= waiting.sizeBytes();
-            waitingCountsByKey.computeIfPresent(waiting.request().key(), (_, count) -> count == 1 ? null : count - 1);
-            if (waiting.callback() instanceof RequestCallback callback && callback.isAbandoned()) {
-                callback.accept(AdmissionController.ABANDONED);
+        startWaitingRequests();
+    }
+
+    private void startWaitingRequests() {
+        while (!isScanningHead && !waitingRequests.isEmpty()) {
+            Request request = waitingRequests.getFirst().request();
+            int bodyBytes = estimateBodyBytes(request);
+            if (!canStart(bodyBytes)) {
+                return;
+            }
+            if (needsScan(request, bodyBytes)) {
+                isScanningHead = true;
+                host.scanBody((Request.Write) request, scannedRequest -> {
+                    isScanningHead = false;
+                    startHead(scannedRequest, bodyBytes);
+                    startWaitingRequests();
+                });
             } else {
-                startRequest(waiting.request(), waiting.callback());
+                startHead(request, bodyBytes);
             }
         }
     }
 
-    private boolean canStart(Request request) {
-        return windowUsedBytes < WINDOW_BYTES || getBodyBytes(request) < MIN_LARGE_BODY_BYTES;
+    private void startHead(Request request, int bodyBytes) {
+        WaitingRequest waiting = waitingRequests.removeFirst();
+        waitingBytes -= waiting.sizeBytes();
+        waitingCountsByKey.computeIfPresent(request.key(), (_, count) -> count == 1 ? null : count - 1);
+        if (waiting.callback() instanceof RequestCallback callback && callback.isAbandoned()) {
+            callback.accept(AdmissionController.ABANDONED);
+        } else {
+            startRequest(request, waiting.callback(), bodyBytes);
+        }
+    }
+
+    private boolean canStart(int bodyBytes) {
+        return windowUsedBytes < WINDOW_BYTES || bodyBytes < MIN_LARGE_BODY_BYTES;
+    }
+
+    private int estimateBodyBytes(Request request) {
+        return getBodyBytes(request) + (isPatch(request) ? host.estimateStoredBytes(request.key()) : 0);
+    }
+
+    private static boolean needsScan(Request request, int bodyBytes) {
+        return bodyBytes >= MIN_LARGE_BODY_BYTES && isPatch(request);
+    }
+
+    private static boolean isPatch(Request request) {
+        return request instanceof Request.Write write && write.update() instanceof Update.Patch;
     }
 }

@@ -4,6 +4,7 @@ import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.LeaderState;
+import java.util.List;
 
 /** Measures requests that are not yet validated. */
 final class RequestSizes {
@@ -11,13 +12,14 @@ final class RequestSizes {
 
     static int estimateHeapBytes(Request request) {
         int sizeBytes = LeaderState.REQUEST_OVERHEAD_BYTES + getBodyBytes(request);
-        if (request instanceof Request.Write write && write.update() instanceof Update.Edit update) {
-            for (AttributeEdit edit : update.edits()) {
-                sizeBytes +=
-                        Character.BYTES * (edit.path().length() + edit.json().length());
-            }
+        if (!(request instanceof Request.Write write)) {
+            return sizeBytes;
         }
-        return sizeBytes;
+        if (write.update() instanceof Update.Edit edit) {
+            return sizeBytes + estimateAttributeBytes(edit.edits());
+        }
+        return sizeBytes
+                + (write.update() instanceof Update.Patch patch ? estimateAttributeBytes(patch.attributeEdits()) : 0);
     }
 
     static int getBodyBytes(Request request) {
@@ -27,6 +29,17 @@ final class RequestSizes {
         if (write.update() instanceof Update.Put put) {
             return put.body().length;
         }
+        if (write.update() instanceof Update.Patch patch) {
+            return patch.countBodyBytes();
+        }
         return write.update() instanceof Update.Edit edit && edit.body() != null ? edit.body().length : 0;
+    }
+
+    private static int estimateAttributeBytes(List<AttributeEdit> edits) {
+        int sizeBytes = 0;
+        for (AttributeEdit edit : edits) {
+            sizeBytes += Character.BYTES * (edit.path().length() + edit.json().length());
+        }
+        return sizeBytes;
     }
 }

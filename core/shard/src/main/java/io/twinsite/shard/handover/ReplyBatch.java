@@ -8,13 +8,14 @@ import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Response.Counted.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** The results of some queued writes of one partition. A batch without replies acknowledges the batch {@code id}. */
 record ReplyBatch(long id, int partition, List<Reply> replies) {
-    /** {@code response} is a {@link Response.Written} or a {@link Response.Failure}. */
+    /** {@code response} is a {@link Response.Written}, a {@link Response.Counted} or a {@link Response.Failure}. */
     record Reply(long waiterId, Response response) {}
 
     static ReplyBatch decode(byte[] buffer, int length) {
@@ -43,13 +44,10 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
     }
 
     private static void writeResponse(Response response, ByteWriter writer) {
-        writer.writeBoolean(response instanceof Response.Written);
+        writer.writeBoolean(!(response instanceof Response.Failure));
         switch (response) {
-            case Response.Written written -> {
-                written.version().writeTo(writer);
-                writer.writeLong(written.cas());
-                written.vector().writeTo(writer);
-            }
+            case Response.Written written -> writeSuccess(written, List.of(), writer);
+            case Response.Counted counted -> writeSuccess(counted.written(), counted.counters(), writer);
             case Response.Failure failure -> {
                 writer.writeString(failure.code().name());
                 writer.writeString(failure.message());
@@ -59,9 +57,29 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
         }
     }
 
+    private static void writeSuccess(Response.Written written, List<Counter> counters, ByteWriter writer) {
+        written.version().writeTo(writer);
+        writer.writeLong(written.cas());
+        written.vector().writeTo(writer);
+        writer.writeVarLong(counters.size());
+        for (Counter counter : counters) {
+            writer.writeVarLong(counter.editIndex());
+            writer.writeLong(counter.value());
+        }
+    }
+
+    private static Response readSuccess(ByteReader reader) {
+        var written = new Response.Written(Version.readFrom(reader), reader.readLong(), VersionVector.readFrom(reader));
+        var counters = new ArrayList<Counter>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            counters.add(new Counter(reader.readVarInt(), reader.readLong()));
+        }
+        return counters.isEmpty() ? written : new Response.Counted(written, counters);
+    }
+
     private static Response readResponse(ByteReader reader) {
         if (reader.readBoolean()) {
-            return new Response.Written(Version.readFrom(reader), reader.readLong(), VersionVector.readFrom(reader));
+            return readSuccess(reader);
         }
         String codeName = reader.readString();
         ErrorCode code = Arrays.stream(ErrorCode.values())

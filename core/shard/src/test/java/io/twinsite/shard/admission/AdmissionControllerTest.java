@@ -198,6 +198,16 @@ class AdmissionControllerTest implements AdmissionController.Host {
     }
 
     @Override
+    public int estimateStoredBytes(Key key) {
+        return 0;
+    }
+
+    @Override
+    public void scanBody(Request.Write write, Consumer<Request> onScanned) {
+        onScanned.accept(write);
+    }
+
+    @Override
     public void runAfterCommit(Key key, Runnable action) {
         commitActions.add(action);
     }

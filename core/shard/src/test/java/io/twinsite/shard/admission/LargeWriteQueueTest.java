@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.partition.api.BodyEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
@@ -25,6 +26,7 @@ class LargeWriteQueueTest implements LargeWriteQueue.Host {
     private final List<Response> responses = new ArrayList<>();
     private final List<Long> pausesNanos = new ArrayList<>();
     private final ArrayDeque<Runnable> commitActions = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> scans = new ArrayDeque<>();
     private long nowNanos;
 
     @Test
@@ -70,6 +72,30 @@ class LargeWriteQueueTest implements LargeWriteQueue.Host {
                 .containsExactly(ErrorCode.OVERLOADED);
     }
 
+    @Test
+    void scansAndPacesSmallPatchesOfLargeDocumentInKeyOrder() {
+        Request first = submitPatch("large");
+        Request sameKey = submitWrite("large", new byte[1]);
+        Request second = submitPatch("large");
+        Request otherKey = submitPatch("small");
+        assertThat(startedRequests).containsExactly(otherKey);
+
+        scans.remove().run();
+        assertThat(startedRequests).containsExactly(otherKey, first, sameKey);
+        assertThat(scans).isEmpty();
+
+        commitOldestWrite();
+        scans.remove().run();
+        assertThat(startedRequests).containsExactly(otherKey, first, sameKey, second);
+    }
+
+    private Request submitPatch(String key) {
+        var edits = List.of(new BodyEdit(BodyEdit.Operation.REMOVE, "dock", new byte[0], false));
+        var request = new Request.Write(Key.of(key), new Update.Patch(List.of(), edits), Condition.EXISTS);
+        queue.submitRequest(request, responses::add);
+        return request;
+    }
+
     private Request submitWrite(String key, byte[] body) {
         var request = new Request.Write(Key.of(key), new Update.Put(0, body), Condition.NONE);
         queue.submitRequest(request, responses::add);
@@ -84,6 +110,16 @@ class LargeWriteQueueTest implements LargeWriteQueue.Host {
     @Override
     public void submitRequest(Request request, Consumer<Response> callback) {
         startedRequests.add(request);
+    }
+
+    @Override
+    public int estimateStoredBytes(Key key) {
+        return key.equals(Key.of("large")) ? LARGE_BODY.length : 0;
+    }
+
+    @Override
+    public void scanBody(Request.Write write, Consumer<Request> onScanned) {
+        scans.add(() -> onScanned.accept(write));
     }
 
     @Override

@@ -52,9 +52,12 @@ public final class SdkProbe {
         expectRefusal("getAndTouch", () -> collection.getAndTouch(KEY, minute));
         expectRefusal("lock above 30 s", () -> collection.getAndLock(KEY, minute));
         expectRefusal("append", () -> collection.binary().append(KEY, new byte[1]));
-        expectRefusal("increment", () -> collection.binary().increment(KEY));
+        expectRefusal("increment of an object", () -> collection.binary().increment(KEY));
         expectRefusal("body above 20 MiB", () -> collection.upsert(KEY, "x".repeat(20 << 20)));
-        expectRefusal("path in the body", () -> collection.mutateIn(KEY, List.of(MutateInSpec.upsert("dock", 2))));
+        expectRefusal(
+                "counter in an attribute",
+                () -> collection.mutateIn(
+                        KEY, List.of(MutateInSpec.increment("dock", 2).xattr())));
         expectRefusal(
                 "write of _vv",
                 () -> collection.mutateIn(

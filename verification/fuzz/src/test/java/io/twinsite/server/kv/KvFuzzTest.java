@@ -23,6 +23,7 @@ import io.twinsite.protocol.kv.PathSpec;
 import io.twinsite.server.security.Authenticator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,7 +33,10 @@ class KvFuzzTest {
     private static final Authenticator AUTHENTICATOR = new Authenticator(CREDENTIALS);
     private static final int MAX_REQUEST_COUNT = 16;
     private static final int MAX_TOKEN_COUNT = 12;
-    private static final String[] PATH_TOKENS = {"a", "b", "_a", "_vv", "version", ".", "`", "$", "[0]"};
+    private static final byte[] INITIAL_BODY = "{\"a\":[1,{\"b\":2}]}".getBytes(UTF_8);
+    private static final String[] PATH_TOKENS = {
+        "a", "b", "_a", "_vv", "version", ".", "`", "$", "[0]", "[-1]", "\\", "$document", "$verdict.", "1"
+    };
     private static final String[] JSON_TOKENS = {
         "1",
         "{\"a\":",
@@ -64,7 +68,7 @@ class KvFuzzTest {
 
     @FuzzTest
     void answersEveryRequestOnce(FuzzedDataProvider data) {
-        var requests = new ArrayList<>(List.of(createRequest(KvOpcode.UPSERT, new byte[8], NO_BYTES)));
+        var requests = new ArrayList<>(List.of(createRequest(KvOpcode.UPSERT, new byte[8], INITIAL_BODY)));
         while (data.remainingBytes() > 0 && requests.size() < MAX_REQUEST_COUNT) {
             requests.add(generateRequest(data));
         }
@@ -73,10 +77,12 @@ class KvFuzzTest {
     }
 
     static Stream<byte[]> createSeeds() {
-        var specs = List.of(new PathSpec(PathSpec.UPSERT, PathSpec.FLAG_ATTRIBUTE, "a", "{}".getBytes(UTF_8)));
+        var specs = List.of(
+                new PathSpec(PathSpec.UPSERT, PathSpec.FLAG_ATTRIBUTE, "a", "{}".getBytes(UTF_8)),
+                new PathSpec(PathSpec.COUNTER, 0, "a[-1].b", "1".getBytes(UTF_8)));
         return Stream.of(
                 encodeFrames(List.of(
-                        createRequest(KvOpcode.UPSERT, new byte[8], NO_BYTES),
+                        createRequest(KvOpcode.UPSERT, new byte[8], INITIAL_BODY),
                         createRequest(KvOpcode.MUTATE_IN, NO_BYTES, PathSpec.encodeSpecs(KvOpcode.MUTATE_IN, specs)))),
                 encodeFrames(List.of(
                         createCommand(KvOpcode.SASL_AUTH, "SCRAM-SHA512", "n,,n=admin,r=x"),
@@ -89,6 +95,8 @@ class KvFuzzTest {
             KvOpcode.LOOKUP_IN,
             KvOpcode.UPSERT,
             KvOpcode.INSERT,
+            KvOpcode.INCREMENT,
+            KvOpcode.DECREMENT,
             KvOpcode.GET_AND_LOCK,
             KvOpcode.GET,
             KvOpcode.REMOVE,
@@ -104,7 +112,11 @@ class KvFuzzTest {
                         new byte[] {(byte) data.consumeInt(0, PathOptions.ACCESS_DELETED)},
                         PathSpec.encodeSpecs(opcode, specs));
             }
-            case KvOpcode.UPSERT, KvOpcode.INSERT -> createRequest(opcode, new byte[8], data.consumeBytes(1));
+            case KvOpcode.UPSERT, KvOpcode.INSERT ->
+                createRequest(
+                        opcode, new byte[8], generateText(data, JSON_TOKENS).getBytes(UTF_8));
+            case KvOpcode.INCREMENT, KvOpcode.DECREMENT ->
+                createRequest(opcode, Arrays.copyOf(data.consumeBytes(16), 20), NO_BYTES);
             case KvOpcode.GET_AND_LOCK -> createRequest(opcode, new byte[4], NO_BYTES);
             default -> createRequest(opcode, NO_BYTES, NO_BYTES);
         };
@@ -112,8 +124,8 @@ class KvFuzzTest {
 
     private static PathSpec generateSpec(FuzzedDataProvider data) {
         return new PathSpec(
-                data.consumeInt(PathSpec.GET, PathSpec.REPLACE),
-                PathSpec.FLAG_ATTRIBUTE
+                data.consumeInt(PathSpec.GET, PathSpec.COUNT),
+                (data.consumeBoolean() ? PathSpec.FLAG_ATTRIBUTE : 0)
                         | data.pickValue(new int[] {0, PathSpec.FLAG_CREATE_PARENTS, PathSpec.FLAG_EXPAND_MACRO}),
                 generateText(data, PATH_TOKENS),
                 generateText(data, JSON_TOKENS).getBytes(UTF_8));

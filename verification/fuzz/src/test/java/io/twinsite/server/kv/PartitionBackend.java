@@ -3,12 +3,14 @@ package io.twinsite.server.kv;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.shard.ShardContext;
@@ -22,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A real partition in memory, whose log commits each entry one turn after it is proposed. */
@@ -99,6 +103,16 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     @Override
     public void submitRequest(Request request, Consumer<Response> callback) {
         completions.add(() -> partition.submit(request, callback));
+    }
+
+    @Override
+    public Executor getLookupExecutor() {
+        return Runnable::run;
+    }
+
+    @Override
+    public CompletableFuture<Verdict> findVerdict(Key key, long timestamp) {
+        return CompletableFuture.completedFuture(Verdict.PENDING);
     }
 
     @Override

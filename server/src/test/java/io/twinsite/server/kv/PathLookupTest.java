@@ -17,7 +17,7 @@ import io.twinsite.protocol.kv.PathSpec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class AttributeLookupTest {
+final class PathLookupTest {
     @Test
     void reportsQueueOfDeletedDocument() {
         KvFrame response = readAttributeOfDeletedDocument("$queued_writes", 3);
@@ -38,7 +38,7 @@ final class AttributeLookupTest {
     private static KvFrame readAttributeOfDeletedDocument(String path, long queuedWriteCount) {
         var spec = new PathSpec(PathSpec.GET, PathSpec.FLAG_ATTRIBUTE, path, NO_BYTES);
         var tombstone = new Document(Key.of("key"), DocumentMetadata.ABSENT, Content.EMPTY);
-        return new AttributeLookup(List.of(spec), false, false)
+        return new PathLookup(List.of(spec), false, false)
                 .createResponse(
                         new ReplyFactory(KvOpcode.LOOKUP_IN, 1),
                         new Response.Found(tombstone, false, queuedWriteCount));

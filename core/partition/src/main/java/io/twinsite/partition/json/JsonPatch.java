@@ -1,0 +1,50 @@
+package io.twinsite.partition.json;
+
+import io.twinsite.partition.api.BodyEdit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a sequence of edits to a copy of a body. Each edit sees the result of those before it. */
+public final class JsonPatch {
+    private final List<PathEditor> editors = new ArrayList<>();
+    private final JsonScanner bodyScanner;
+    private @Nullable JsonValue root;
+
+    /** Null {@code body} starts from an empty object or array, whichever the first of {@code edits} needs. */
+    public JsonPatch(byte @Nullable [] body, List<BodyEdit> edits) {
+        var keys = new SearchKeys();
+        for (BodyEdit edit : edits) {
+            editors.add(new PathEditor(edit, keys));
+        }
+        byte[] text = body != null
+                ? body
+                : Slice.EMPTY.encloseInBrackets(editors.getFirst().needsArrayRoot());
+        bodyScanner = new JsonScanner(text, keys, 0, JsonPath.MAX_DEPTH);
+    }
+
+    /** Parses about {@code maxBytes} of the body and the values ahead of the edits, and returns whether all are parsed. */
+    public boolean scanBytes(int maxBytes) {
+        int remainingBytes = bodyScanner.scanBytes(maxBytes);
+        for (PathEditor editor : editors) {
+            remainingBytes = editor.getValueScanner().scanBytes(remainingBytes);
+        }
+        return remainingBytes > 0;
+    }
+
+    /** Returns the new value of a counter, or null for any other operation. After a failure the patch is unusable. */
+    public @Nullable Long applyEdit(int editIndex) throws PathException {
+        return editors.get(editIndex).applyEdit(getRoot());
+    }
+
+    public byte[] toBytes() throws PathException {
+        return getRoot().toDocumentBytes();
+    }
+
+    private JsonValue getRoot() throws PathException {
+        if (root == null) {
+            root = bodyScanner.readDocument();
+        }
+        return root;
+    }
+}
