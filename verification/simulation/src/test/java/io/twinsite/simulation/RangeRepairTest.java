@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
@@ -171,6 +173,34 @@ class RangeRepairTest {
         assertThat(listUnshippedWrites()).containsAll(backlog.subList(0, 2)).containsAll(backlog.subList(3, KEY_COUNT));
         assertThat(listQueuedBodies()).containsExactly("queued-0", "queued-1", "queued-3", "queued-4", "queued-5");
         assertWestReceivesCurrentVersions();
+    }
+
+    @Test
+    void forcedRecoveryNamesLostWinnerBodyAndKeepsItsRecord() {
+        eastNodes.forEach(node -> damageRecord(node, Table.CONFLICT_WINNERS.getId(), 2));
+        eastNodes.forEach(node -> damageRecord(node, Table.CONFLICTS_BY_SEQUENCE.getId(), 5));
+        detectDamage(true);
+        scenario.waitUntil(() -> !planRecovery().isEmpty());
+        PlacementOrder order = planRecovery().getFirst();
+
+        assertThat(RecoveryPlanner.listLosses(cluster.collectReplicas(EAST), order))
+                .containsExactly("the winner's body in some conflict records");
+        eastNodes
+                .get(order.node() - 1)
+                .getProcess()
+                .deliverInput(group.partition(), shard -> order.executeOn(shard.getRaft()));
+
+        scenario.waitUntil(() -> getLeader().getQueries().getStatus().deferredCount() == 0);
+        assertThat(getLeader().listConflicts())
+                .hasSize(KEY_COUNT)
+                .extracting(ConflictRecord::winnerContent)
+                .containsOnlyOnce(WinnerContent.UNAVAILABLE);
+        assertThat(getLeader()
+                        .getQueries()
+                        .readConflictFeed(ChangeCursor.START, KEY_COUNT)
+                        .items())
+                .hasSize(KEY_COUNT)
+                .allMatch(item -> item.gap() == null);
     }
 
     private void assertNothingLost() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
@@ -241,6 +242,26 @@ class RecordRepairTest {
         assertThat(hasError(acceptLoss(), ErrorCode.INVALID)).isTrue();
         scenario.waitUntil(() ->
                 listReplicas().stream().allMatch(replica -> getStatus(replica).damagedRecordCount() == 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsLoserOfDamagedWinner(boolean isLost) {
+        var healLink = scenario.cutLink();
+        putDocument(WEST, "loser");
+        putDocument(EAST, NEW_BODY);
+        restartEast();
+        // The lock keeps west from storing, and so from supplying, the winner.
+        assertThat(scenario.executeRequest(WEST, new Request.Lock(KEY, 30_000)))
+                .isInstanceOf(Response.LockGranted.class);
+        flipBits(isLost ? eastNodes : List.of(getLeader().node()), NEW_BODY);
+
+        healLink.run();
+        scenario.waitUntil(() -> getLeader().getQueries().getStatus().conflictCount() == 1);
+
+        WinnerContent winner = getLeader().listConflicts().getFirst().winnerContent();
+        assertThat(winner.state()).isEqualTo(isLost ? WinnerContent.State.UNAVAILABLE : WinnerContent.State.PRESENT);
+        assertThat(winner.content().body()).asString(ISO_8859_1).isEqualTo(isLost ? "" : NEW_BODY);
     }
 
     @Test

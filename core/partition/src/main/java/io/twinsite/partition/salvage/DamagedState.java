@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** What remains of a replica's state after its storage has lost key ranges. */
 public record DamagedState(AppliedState state) {
     private static final int MAX_LISTED_LOSSES = 20;
+    private static final String WINNER_LOSS = "the winner's body in some conflict records";
 
-    /** The tables whose keys begin with a document key. The others hold nothing that a client wrote or can read. */
+    /** The tables whose keys begin with a document key. Of the others, only the winner table holds client data. */
     private static final Map<Integer, String> CONTENT_BY_TABLE_ID = Map.of(
             Table.CONFLICTS.getId(),
             "conflict records",
@@ -60,6 +61,8 @@ public record DamagedState(AppliedState state) {
             if (spaceId == KeySpace.MUTATIONS) {
                 losses.add("unshipped writes from sequence %d to %d, except those that are a document's current version"
                         .formatted(KeySpace.getNumber(range.fromKey()), KeySpace.getNumber(range.toKey()) - 1));
+            } else if (spaceId == Table.CONFLICT_WINNERS.getId() && !losses.contains(WINNER_LOSS)) {
+                losses.add(WINNER_LOSS);
             } else if (content != null) {
                 losses.add("%s from %s to %s"
                         .formatted(
