@@ -1,5 +1,13 @@
 package io.twinsite.simulation;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -7,15 +15,20 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+@Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
     private static final int SEED_COUNT = 300;
 
+    /** A seed retains up to 150 MiB, and the one with 48 nodes about 1 GiB, of a heap of 3 GiB. */
+    private static final int MAX_THREAD_COUNT = 8;
+
+    @AutoClose("shutdownNow")
+    private static final ExecutorService EXECUTOR = Executors.newFixedThreadPool(
+            Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+
     @Test
     void keepsPromisesAndExercisesEveryMechanism() {
-        var results = LongStream.range(0, SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runSeed(seed, 0))
-                .toList();
+        var results = mapSeeds(SEED_COUNT, seed -> runSeed(seed, 0));
 
         var exercisedNames = results.stream()
                 .flatMap(result -> result.coverage().entrySet().stream())
@@ -54,14 +67,11 @@ class SimulationTest {
 
     @Test
     void reproducesRunFromItsSeed() {
-        var traceHashes = LongStream.range(0, 10)
-                .parallel()
-                .map(seed -> {
+        var traceHashes = mapSeeds(10, seed -> {
                     var result = runSeed(seed, 0);
                     assertThat(runSeed(seed, 0)).isEqualTo(result);
                     return result.traceHash();
-                })
-                .toArray();
+                });
 
         assertThat(traceHashes).doesNotHaveDuplicates();
     }
@@ -70,6 +80,13 @@ class SimulationTest {
     void keepsPromisesWithFortyEightNodesPerSite() {
         assertThat(runSeed(0, 48).coverage().get("store.replicated_writes_applied"))
                 .isPositive();
+    }
+
+    private static <T> List<T> mapSeeds(int seedCount, LongFunction<T> mapper) {
+        var results = LongStream.range(0, seedCount)
+                .mapToObj(seed -> CompletableFuture.supplyAsync(() -> mapper.apply(seed), EXECUTOR))
+                .toList();
+        return results.stream().map(CompletableFuture::join).toList();
     }
 
     private static Simulation.Result runSeed(long seed, int nodesPerSite) {
