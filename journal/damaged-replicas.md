@@ -11,3 +11,11 @@
 After a restart of every replica, the reported commit indexes fall back to the log bases, so no report may confirm the membership after a gap. If that replica had the longest log, the others waited for it forever (seeds 106345 and 108193). It then left the log floor, which [proved unsafe](replacing-replicas.md). Reporting the applied index as committed would not suffice: in 108193 only the replica with the gap had applied the lost entry.
 
 Damage in RocksDB is the subject of [partition-repair.md](partition-repair.md).
+
+## A gap at the start of a term
+
+The terms in such a gap are unknown, so the WAL dropped the whole log. A former leader with one unreplicated entry then blocked its partitions after a restart of the site, although it had applied the lost entries long before. Giving them the later term was rejected: a leader would then overwrite acknowledged entries.
+
+The replica now compacts the log past the gap if its engine has applied the entry after it, as it could have done before the crash. That needs a state record from after the gap, so the WAL repeats it at a term's 8th, 16th, 32nd entry and so on.
+
+**Not built.** Another replica's applied index could decide a gap that the local engine has not flushed yet. That case still blocks.

@@ -59,6 +59,12 @@ public interface RaftLogStore {
         return new LogPosition(getTerm(groupId, getLastIndex(groupId)), getLastIndex(groupId));
     }
 
+    /**
+     * Restores the entries that damage before them has removed from the log, if a compaction through at most
+     * {@code committedIndex} would have discarded that damage. Called once, before the log is read.
+     */
+    default void restoreEntries(int groupId, long committedIndex) {}
+
     /** Writes {@code entry} at {@code index} in [firstIndex, lastIndex + 1] and discards every later entry. */
     void appendEntry(int groupId, long index, LogEntry entry);
 

@@ -46,9 +46,10 @@ final class Replica {
         this.groupId = groupId;
         this.shard = shard;
         this.stateMachine = stateMachine;
-        this.log = new GroupLog(groupId, shard);
         byte[] stateRecord = shard.logStore.getState(groupId);
         PersistentState state = stateRecord == null ? PersistentState.INITIAL : PersistentState.decode(stateRecord);
+        shard.logStore.restoreEntries(groupId, findAppliedLogIndex(state));
+        this.log = new GroupLog(groupId, shard);
         this.historyId = state.historyId();
         this.bootstrapTerm = state.bootstrapTerm();
         this.term = Math.max(state.term(), log.getLastPosition().term());
@@ -438,6 +439,18 @@ final class Replica {
 
     private boolean canApplyThrough(long maxIndex) {
         return appliedIndex < Math.min(commitIndex, maxIndex) && damage == null && !isImporting;
+    }
+
+    /** Returns an index through which the stored log is applied, and has no membership that {@code state} lists as pending. */
+    private long findAppliedLogIndex(PersistentState state) {
+        long index = stateMachine.getAppliedIndex();
+        // An engine that is ahead of the log may hold a snapshot, which the log's entries need not match.
+        if (state.isClearPending() || index > shard.logStore.getLastKnownPosition(groupId).index()) {
+            return 0;
+        }
+        return state.memberships().pending().stream()
+                .mapToLong(record -> record.position().index() - 1)
+                .reduce(index, Math::min);
     }
 
     private void completeInterruptedWrites(PersistentState state) {

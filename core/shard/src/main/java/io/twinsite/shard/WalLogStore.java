@@ -82,6 +82,11 @@ final class WalLogStore implements RaftLogStore {
     }
 
     @Override
+    public void restoreEntries(int groupId, long committedIndex) {
+        log.restoreEntries(groupId, committedIndex);
+    }
+
+    @Override
     public long getLastLostIndex(int groupId) {
         return log.getLastLostIndex(groupId);
     }

@@ -30,6 +30,9 @@ final class GroupIndex {
     private long lastReplayedTerm;
     private byte @Nullable [] state;
 
+    /** The entries after a gap whose terms are unknown. Their first entry has become their base. */
+    private @Nullable GroupIndex detachedEntries;
+
     /** No higher than the segments of the latest state record and of the latest record of the base. */
     private int metadataSegment = Integer.MAX_VALUE;
 
@@ -61,6 +64,10 @@ final class GroupIndex {
         return lastIndex;
     }
 
+    long getLastTermStartIndex() {
+        return lastTermStartIndex;
+    }
+
     /** Returns the last retained entry of which only the term is known, or 0. */
     long getLastLostIndex() {
         return lastLostIndex > baseIndex ? lastLostIndex : 0;
@@ -75,6 +82,22 @@ final class GroupIndex {
     void markReplayEnd() {
         lastReplayedIndex = lastIndex;
         lastReplayedTerm = lastTerm;
+    }
+
+    /** Empties the log, and keeps its entries after the first for {@link #restoreEntries}. */
+    void detachEntries() {
+        compactEntries(baseIndex + 1, getTerm(baseIndex + 1));
+        detachedEntries = new GroupIndex();
+        detachedEntries.takeEntries(this);
+        resetEntries(0, 0);
+    }
+
+    void restoreEntries(long committedIndex) {
+        if (detachedEntries != null && detachedEntries.baseIndex <= committedIndex) {
+            takeEntries(detachedEntries);
+            isEndUncertain = false;
+        }
+        detachedEntries = null;
     }
 
     long getLastReplayedIndex() {

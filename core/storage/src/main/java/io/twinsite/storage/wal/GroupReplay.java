@@ -90,11 +90,12 @@ final class GroupReplay {
 
     /** Returns the index. Entries whose history or predecessor is unknown are left out, and the end is then uncertain. */
     GroupIndex finishReplay(int firstSegmentNumber) {
-        boolean isUnidentified = isStateBehindBase
-                || (isStateUncertain && group.getState() == null)
-                || group.getTerm(group.getBaseIndex()) == GroupIndex.UNKNOWN_TERM;
+        boolean isStateLost = isStateBehindBase || (isStateUncertain && group.getState() == null);
+        boolean isUnidentified = isStateLost || group.getTerm(group.getBaseIndex()) == GroupIndex.UNKNOWN_TERM;
         group.markReplayEnd();
-        if (isUnidentified) {
+        if (isUnidentified && !isStateLost && !isEndUncertain) {
+            group.detachEntries();
+        } else if (isUnidentified) {
             group.resetEntries(0, 0);
         }
         group.setEndUncertain(isEndUncertain || isUnidentified);

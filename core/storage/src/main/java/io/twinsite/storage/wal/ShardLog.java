@@ -18,6 +18,7 @@ public final class ShardLog {
     private static final int MAX_SPARE_BYTES = 16 << 20;
 
     private static final int RELEASED_GROUPS_PER_CALL = 64;
+    private static final int MIN_ENTRIES_BEFORE_STATE_COPY = 8;
 
     private final int shardIndex;
     private final WalOptions options;
@@ -84,6 +85,14 @@ public final class ShardLog {
         return getGroup(groupId).isEndUncertain();
     }
 
+    /**
+     * Restores a log that recovery emptied because of a gap with unknown terms, if the first entry after the gap is at most
+     * {@code committedIndex}. The log is then compacted through that entry. Call it before any write or tick.
+     */
+    public void restoreEntries(int groupId, long committedIndex) {
+        getGroup(groupId).restoreEntries(committedIndex);
+    }
+
     /** Returns the last entry of which recovery could determine only the term, or 0. */
     public long getLastLostIndex(int groupId) {
         return getGroup(groupId).getLastLostIndex();
@@ -136,6 +145,12 @@ public final class ShardLog {
         validateIndex(groupId, index, group.getBaseIndex() + 1, group.getLastIndex() + 1);
         int offset = openBatch.addEntry(groupId, index, term, type, payload);
         group.appendEntry(index, term, WalAddress.encodePendingAddress(getSubmittedBatchNumber() + 1, offset));
+        // If the commits at the start of a term are lost, only a later state record identifies the term's entries.
+        long entryCount = index - group.getLastTermStartIndex();
+        byte[] state = group.getState();
+        if (entryCount >= MIN_ENTRIES_BEFORE_STATE_COPY && Long.bitCount(entryCount) == 1 && state != null) {
+            openBatch.addState(groupId, state);
+        }
     }
 
     /** Discards the entries up to and including {@code index}, whose term is {@code term}. */
