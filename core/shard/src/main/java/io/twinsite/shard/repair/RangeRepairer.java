@@ -31,8 +31,7 @@ public final class RangeRepairer {
     private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long ROUND_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Damage that is not a lost range returns after a resumption, and must leave time for a forced recovery. */
-    private static final long RESUMPTION_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long MAX_RESUMPTION_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final NodeId self;
     private final NodeClock clock;
@@ -41,7 +40,7 @@ public final class RangeRepairer {
     private final MultiRaft raft;
     private final Map<Integer, LocalReplica> replicasByPartition = new HashMap<>();
     private final Map<Integer, Search> searchesByPartition = new HashMap<>();
-    private final Map<Integer, Long> resumptionNanosByPartition = new HashMap<>();
+    private final Map<Integer, Resumption> resumptionsByPartition = new HashMap<>();
 
     private record LocalReplica(int partition, DamagedState state, ReplicatedLog log) {
         boolean isRepairable() {
@@ -49,6 +48,12 @@ public final class RangeRepairer {
                     && !state.getRepair().isInconsistent();
         }
     }
+
+    /**
+     * Damage that is not a lost range returns after a resumption, and must leave time for a forced recovery. The delay
+     * until the next resumption therefore doubles while damage recurs.
+     */
+    private record Resumption(long timeNanos, long nextDelayNanos) {}
 
     private record Query(NodeId peer, KeyRange range) {}
 
@@ -154,11 +159,15 @@ public final class RangeRepairer {
 
     private boolean tryResumeState(LocalReplica replica, Search search) {
         long nowNanos = clock.getMonotonicNanos();
-        Long previousNanos = resumptionNanosByPartition.get(replica.partition());
-        if (search.lastSupplier == 0 && previousNanos != null && nowNanos - previousNanos < RESUMPTION_INTERVAL_NANOS) {
-            return false;
+        Resumption previous = resumptionsByPartition.get(replica.partition());
+        long nextDelayNanos = ROUND_INTERVAL_NANOS;
+        if (previous != null && nowNanos - previous.timeNanos() < 2 * MAX_RESUMPTION_DELAY_NANOS) {
+            if (search.lastSupplier == 0 && nowNanos - previous.timeNanos() < previous.nextDelayNanos()) {
+                return false;
+            }
+            nextDelayNanos = Math.min(MAX_RESUMPTION_DELAY_NANOS, 2 * previous.nextDelayNanos());
         }
-        resumptionNanosByPartition.put(replica.partition(), nowNanos);
+        resumptionsByPartition.put(replica.partition(), new Resumption(nowNanos, nextDelayNanos));
         searchesByPartition.remove(replica.partition());
         replica.state().resumeState();
         raft.resumeState(replica.partition());
