@@ -1,6 +1,8 @@
 package io.twinsite.partition.repair;
 
 import io.twinsite.model.Attributes;
+import java.util.List;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -27,10 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class RecordRepair implements LostDocuments.Loss {
     private static final int BACKLOG_BYTES_PER_ROUND = 1 << 20;
 
+    /** Lets the first report of a loss name a key from the backlog's first page, unless the disk is slow. */
+    private static final int MAX_LOAD_ROUNDS_BEFORE_LOSS = 4;
+
     private final ReplicaRecords records;
     private final PartitionStorage storage;
     private final DocumentTable documents;
     private final long position;
+    private final PendingLoads backlogLoads = new PendingLoads();
     private @Nullable StoredDocument damaged;
     /** The first applied index at which {@link #damaged} was seen. */
     private long firstIndex;
@@ -47,6 +53,8 @@ public final class RecordRepair implements LostDocuments.Loss {
     private long highestCopyTimestamp;
     private boolean hasStoredCopy;
     private long nextBacklogSequence;
+    private boolean isLoadingBacklog;
+    private int loadRoundCount;
 
     RecordRepair(ReplicaRecords records, PartitionStorage storage, long position) {
         this.records = records;
@@ -115,11 +123,19 @@ public final class RecordRepair implements LostDocuments.Loss {
         if (key == null) {
             searchBacklogForKey();
         }
+        if (!isLost && isLoadingBacklog() && loadRoundCount++ < MAX_LOAD_ROUNDS_BEFORE_LOSS) {
+            return;
+        }
         isLost = true;
         isLostAtSite = haveAllReplicasAnswered;
         hasPossibleCopy = wasMetadataOffered || !haveAllReplicasAnswered;
         wasMetadataOffered = false;
         records.onDocumentLost(position, this);
+    }
+
+    /** Returns whether {@link #markLost} should soon be called again, to search a part of the backlog that it loads. */
+    public boolean isLoadingBacklog() {
+        return isLoadingBacklog && key == null;
     }
 
     long getHighestCopyTimestamp() {
@@ -176,8 +192,12 @@ public final class RecordRepair implements LostDocuments.Loss {
     // The other site cannot name a document that it has not received.
     private void searchBacklogForKey() {
         MutationLog backlog = storage.getMutationLog();
+        isLoadingBacklog = false;
         try {
-            for (Mutation mutation : backlog.readMutations(nextBacklogSequence, BACKLOG_BYTES_PER_ROUND)) {
+            List<Mutation> page = backlogLoads.tryRead(
+                    records.getShardStorage(), () -> backlog.readMutations(nextBacklogSequence, BACKLOG_BYTES_PER_ROUND));
+            isLoadingBacklog = page == null;
+            for (Mutation mutation : Objects.requireNonNullElse(page, List.<Mutation>of())) {
                 nameKey(mutation.key());
                 nextBacklogSequence = mutation.sequence() + 1;
             }

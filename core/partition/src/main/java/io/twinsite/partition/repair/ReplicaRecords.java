@@ -1,5 +1,6 @@
 package io.twinsite.partition.repair;
 
+import io.twinsite.storage.ShardStorage;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -40,6 +41,10 @@ public final class ReplicaRecords {
     /** {@code listener} receives each position for whose repair a request starts to wait. */
     public void setWaitListener(LongConsumer listener) {
         waitListener = listener;
+    }
+
+    ShardStorage getShardStorage() {
+        return state.getContext().getStorage();
     }
 
     public DamagedState getDamagedState() {

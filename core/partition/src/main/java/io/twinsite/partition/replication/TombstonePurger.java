@@ -76,7 +76,10 @@ public final class TombstonePurger {
         }
         for (var row : rows) {
             queue.consumeBudget(row.key().length);
-            purgeTombstone(row.key());
+            if (!tryPurgeTombstone(row.key())) {
+                cursor = row.key();
+                return true;
+            }
         }
         boolean hasMore = rows.size() == TOMBSTONES_PER_BATCH;
         cursor = hasMore ? rows.getLast().getSuccessorKey() : NO_BYTES;
@@ -92,18 +95,23 @@ public final class TombstonePurger {
         }
     }
 
-    private void purgeTombstone(byte[] rowKey) {
+    /** Returns false while the document is being loaded. The row may have become due after its batch's loads began. */
+    private boolean tryPurgeTombstone(byte[] rowKey) {
         var reader = new ByteReader(rowKey);
         var version = Version.readFrom(reader);
         var key = Key.readFrom(reader);
-        var current = documents.getMetadata(key);
+        var current = loads.tryRead(state.getContext().getStorage(), () -> documents.getMetadata(key));
+        if (current == null) {
+            return false;
+        }
         if (current.version().equals(version)) {
             if (locks.isBlocked(key)) {
-                return;
+                return true;
             }
             documents.removeTombstone(key, current);
             state.appendMutation(Mutation.Kind.PURGE, key, version, current.vector(), Content.EMPTY);
         }
         state.deleteRecord(Table.RECEIVED_TOMBSTONES, rowKey);
+        return true;
     }
 }

@@ -31,7 +31,7 @@ final class PrefetchQueue {
     /** A load reports its delay a whole queue late, so a step of 1 would overshoot the target twofold. */
     private static final double LIMIT_STEP_PER_LOAD = 0.5;
 
-    private record WaitingRequest(Runnable action, int sizeBytes, long startNanos) {}
+    private record WaitingRequest(Request request, Runnable action, int sizeBytes, long startNanos) {}
 
     private final BiPredicate<Request, Runnable> prefetcher;
     private final Executor shardExecutor;
@@ -56,13 +56,13 @@ final class PrefetchQueue {
     void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
         Key key = request.key();
         if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
-            runWaitingRequests(key);
+            runWaitingRequests(key, /* mayLoadAgain= */ false);
             action.run();
         } else if (waitingByKey.containsKey(key)
-                || prefetcher.test(request, () -> shardExecutor.execute(() -> runWaitingRequests(key)))) {
+                || tryStartLoad(request)) {
             waitingByKey
                     .computeIfAbsent(key, _ -> new ArrayList<>())
-                    .add(new WaitingRequest(action, sizeBytes, monotonicClock.getAsLong()));
+                    .add(new WaitingRequest(request, action, sizeBytes, monotonicClock.getAsLong()));
             waitingBytes += sizeBytes;
             waitingCount++;
         } else {
@@ -70,15 +70,29 @@ final class PrefetchQueue {
         }
     }
 
-    private void runWaitingRequests(Key key) {
+    private boolean tryStartLoad(Request request) {
+        // A write may load only the metadata, while a request behind it needs the content.
+        return prefetcher.test(
+                request,
+                () -> shardExecutor.execute(
+                        () -> runWaitingRequests(request.key(), /* mayLoadAgain= */ request instanceof Request.Write)));
+    }
+
+    private void runWaitingRequests(Key key, boolean mayLoadAgain) {
         List<WaitingRequest> requests = waitingByKey.remove(key);
-        if (requests != null) {
-            adjustLoadLimit(monotonicClock.getAsLong() - requests.getFirst().startNanos());
-            waitingCount -= requests.size();
-            for (WaitingRequest request : requests) {
-                waitingBytes -= request.sizeBytes();
-                request.action().run();
+        if (requests == null) {
+            return;
+        }
+        adjustLoadLimit(monotonicClock.getAsLong() - requests.getFirst().startNanos());
+        for (int index = 0; index < requests.size(); index++) {
+            WaitingRequest waiting = requests.get(index);
+            if (mayLoadAgain && index > 0 && tryStartLoad(waiting.request())) {
+                waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(0, requests.subList(index, requests.size()));
+                return;
             }
+            waitingCount--;
+            waitingBytes -= waiting.sizeBytes();
+            waiting.action().run();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.shard.repair;
 
+import java.util.concurrent.TimeUnit;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -40,6 +41,7 @@ public final class RecordRepairer {
     /** Further damage stays on disk, where the scrub finds it again. */
     private static final int MAX_SEARCH_COUNT = 10_000;
 
+    private static final long LOAD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int POLLS_PER_TICK = 16;
     private static final int MAX_LISTED_DOCUMENTS = 100;
 
@@ -262,6 +264,10 @@ public final class RecordRepairer {
             var _ = refreshDamage(search);
         } else {
             search.repair.markLost(haveAllReplicasAnswered(search));
+        }
+        if (search.repair.isLoadingBacklog() && pausedSearches.remove(search)) {
+            search.dueNanos = nowNanos + LOAD_POLL_INTERVAL_NANOS;
+            pausedSearches.add(search);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinsite.shard.admission;
 
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
@@ -32,6 +34,20 @@ class PrefetchQueueTest {
         loadCallbacks.forEach(Runnable::run);
 
         assertThat(executedRequests).containsExactly(3, 1, 2);
+    }
+
+    @Test
+    void loadsContentForReadBehindDeleteThatLoadedOnlyMetadata() {
+        var delete = new Request.Write(KEY, new Update.Delete(), Condition.ofCas(1));
+        queue.runWhenLoaded(delete, 1, () -> executedRequests.add(1));
+        submitRequest(KEY, 2);
+        submitRequest(KEY, 3);
+
+        loadCallbacks.removeFirst().run();
+
+        assertThat(executedRequests).containsExactly(1);
+        loadCallbacks.removeFirst().run();
+        assertThat(executedRequests).containsExactly(1, 2, 3);
     }
 
     @Test
