@@ -445,7 +445,8 @@ final class Replica {
     private long findAppliedLogIndex(PersistentState state) {
         long index = stateMachine.getAppliedIndex();
         // An engine that is ahead of the log may hold a snapshot, which the log's entries need not match.
-        if (state.isClearPending() || index > shard.logStore.getLastKnownPosition(groupId).index()) {
+        if (state.isClearPending()
+                || index > shard.logStore.getLastKnownPosition(groupId).index()) {
             return 0;
         }
         return state.memberships().pending().stream()

@@ -163,7 +163,9 @@ public final class Simulation {
     }
 
     private void runFor(Duration duration) {
-        for (long remainingCount = duration.dividedBy(CHECK_INTERVAL); remainingCount > 0; remainingCount--) {
+        // A step ends only when no task is preempted, which takes several intervals in a large cluster.
+        long endNanos = scheduler.getNowNanos() + duration.toNanos();
+        while (scheduler.getNowNanos() < endNanos) {
             scheduler.runFor(CHECK_INTERVAL);
             invariants.onTimeElapsed(CHECK_INTERVAL.toNanos());
         }

@@ -1,19 +1,19 @@
 package io.twinsite.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongFunction;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
@@ -68,10 +68,10 @@ class SimulationTest {
     @Test
     void reproducesRunFromItsSeed() {
         var traceHashes = mapSeeds(10, seed -> {
-                    var result = runSeed(seed, 0);
-                    assertThat(runSeed(seed, 0)).isEqualTo(result);
-                    return result.traceHash();
-                });
+            var result = runSeed(seed, 0);
+            assertThat(runSeed(seed, 0)).isEqualTo(result);
+            return result.traceHash();
+        });
 
         assertThat(traceHashes).doesNotHaveDuplicates();
     }

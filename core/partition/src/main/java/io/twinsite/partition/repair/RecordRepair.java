@@ -1,8 +1,6 @@
 package io.twinsite.partition.repair;
 
 import io.twinsite.model.Attributes;
-import java.util.List;
-import io.twinsite.storage.PendingLoads;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -14,7 +12,9 @@ import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.StoredDocument;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -195,7 +195,8 @@ public final class RecordRepair implements LostDocuments.Loss {
         isLoadingBacklog = false;
         try {
             List<Mutation> page = backlogLoads.tryRead(
-                    records.getShardStorage(), () -> backlog.readMutations(nextBacklogSequence, BACKLOG_BYTES_PER_ROUND));
+                    records.getShardStorage(),
+                    () -> backlog.readMutations(nextBacklogSequence, BACKLOG_BYTES_PER_ROUND));
             isLoadingBacklog = page == null;
             for (Mutation mutation : Objects.requireNonNullElse(page, List.<Mutation>of())) {
                 nameKey(mutation.key());

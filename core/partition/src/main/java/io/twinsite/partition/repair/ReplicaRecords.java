@@ -1,6 +1,5 @@
 package io.twinsite.partition.repair;
 
-import io.twinsite.storage.ShardStorage;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -11,6 +10,7 @@ import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StoredDocument;
 import java.util.HashMap;
 import java.util.Map;

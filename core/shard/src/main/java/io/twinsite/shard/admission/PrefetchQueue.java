@@ -58,8 +58,7 @@ final class PrefetchQueue {
         if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key, /* mayLoadAgain= */ false);
             action.run();
-        } else if (waitingByKey.containsKey(key)
-                || tryStartLoad(request)) {
+        } else if (waitingByKey.containsKey(key) || tryStartLoad(request)) {
             waitingByKey
                     .computeIfAbsent(key, _ -> new ArrayList<>())
                     .add(new WaitingRequest(request, action, sizeBytes, monotonicClock.getAsLong()));
@@ -87,7 +86,9 @@ final class PrefetchQueue {
         for (int index = 0; index < requests.size(); index++) {
             WaitingRequest waiting = requests.get(index);
             if (mayLoadAgain && index > 0 && tryStartLoad(waiting.request())) {
-                waitingByKey.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(0, requests.subList(index, requests.size()));
+                waitingByKey
+                        .computeIfAbsent(key, _ -> new ArrayList<>())
+                        .addAll(0, requests.subList(index, requests.size()));
                 return;
             }
             waitingCount--;

@@ -1,11 +1,11 @@
 package io.twinsite.shard.admission;
 
-import io.twinsite.partition.api.Condition;
-import io.twinsite.partition.api.Update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
