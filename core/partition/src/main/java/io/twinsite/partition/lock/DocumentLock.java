@@ -276,7 +276,7 @@ final class DocumentLock {
                 } finally {
                     headScan = null;
                     if (head.replyAddress() != null) {
-                        queue.getWaiters().sendAfterCommit(head.replyAddress(), response);
+                        queue.getWaiters().sendAfterCommit(head.replyAddress(), local, response);
                     }
                 }
             }

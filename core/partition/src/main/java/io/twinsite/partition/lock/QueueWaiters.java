@@ -1,5 +1,9 @@
 package io.twinsite.partition.lock;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.CommitListener;
@@ -31,7 +35,8 @@ final class QueueWaiters {
     /** The latest expiry of any lock in this leadership. A release does not lower it, because it may be discarded. */
     private long maxExpiryNanos;
 
-    private record Waiter(DeferredReplies replies, long position, ReplyAddress address) implements CommitListener {
+    private record Waiter(DeferredReplies replies, long position, ReplyAddress address, boolean isAddressStored)
+            implements CommitListener {
         @Override
         public void onCommitted() {}
 
@@ -43,7 +48,8 @@ final class QueueWaiters {
         }
     }
 
-    private record Landing(QueueWaiters owner, ReplyAddress address, Response response) implements CommitListener {
+    private record Landing(QueueWaiters owner, ReplyAddress address, boolean isAddressStored, Response response)
+            implements CommitListener {
         @Override
         public void onCommitted() {
             owner.replies.deliverReply(owner.state.getCommitted().getPartition(), address, response);
@@ -51,7 +57,7 @@ final class QueueWaiters {
 
         @Override
         public void onLeadershipLost() {
-            owner.startTimeout(List.of(address));
+            owner.startTimeout(List.of(address), isAddressStored);
         }
 
         @Override
@@ -68,8 +74,8 @@ final class QueueWaiters {
     }
 
     /** Registers the client of the write that the open entry queues at {@code position}. */
-    void addWaiter(long position, ReplyAddress address, Consumer<Response> callback) {
-        var waiter = new Waiter(replies, position, address);
+    void addWaiter(long position, ReplyAddress address, DeferredWrite.Local write, Consumer<Response> callback) {
+        var waiter = new Waiter(replies, position, address, write.replyAddress() != null);
         replies.addWaiter(address.waiterId(), callback);
         waiters.add(waiter);
         state.addCommitListener(waiter);
@@ -85,11 +91,11 @@ final class QueueWaiters {
     }
 
     /** Answers a write that the open entry lands. */
-    void sendAfterCommit(ReplyAddress address, Response response) {
-        state.addCommitListener(new Landing(this, address, response));
+    void sendAfterCommit(ReplyAddress address, DeferredWrite.Local write, Response response) {
+        state.addCommitListener(new Landing(this, address, write.replyAddress() != null, response));
     }
 
-    /** Returns whether queued writes hold their reply address, so that another leader can answer them. */
+    /** Returns whether newly queued writes hold their reply address, so that another leader can answer them. */
     boolean areAddressesStored() {
         return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
@@ -100,12 +106,14 @@ final class QueueWaiters {
 
     /** Leaves the remaining answers to the next leader. */
     void close() {
-        startTimeout(waiters.stream().map(Waiter::address).toList());
+        waiters.stream()
+                .collect(partitioningBy(Waiter::isAddressStored, mapping(Waiter::address, toList())))
+                .forEach((areStored, addresses) -> startTimeout(addresses, areStored));
         waiters.clear();
     }
 
-    private void startTimeout(List<ReplyAddress> addresses) {
+    private void startTimeout(List<ReplyAddress> addresses, boolean areStored) {
         long timeoutNanos = Math.max(0, maxExpiryNanos - state.getClock().getNanos()) + LANDING_TIMEOUT_NANOS;
-        replies.startTimeout(addresses, areAddressesStored() ? timeoutNanos : 0, Replies.AMBIGUOUS);
+        replies.startTimeout(addresses, areStored ? timeoutNanos : 0, Replies.AMBIGUOUS);
     }
 }

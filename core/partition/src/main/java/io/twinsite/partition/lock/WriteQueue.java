@@ -86,7 +86,7 @@ final class WriteQueue {
         }
         appendWrite(write, value);
         if (callback != null) {
-            waiters.addWaiter(lockRecord.tailPosition - 1, address, callback);
+            waiters.addWaiter(lockRecord.tailPosition - 1, address, write, callback);
         }
         return null;
     }

@@ -12,6 +12,7 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.testing.TestSite;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,16 @@ class LockUpgradeTest {
         east.executeRequest(new Request.Unlock(KEY, oldToken));
 
         assertThat(east.getBody(KEY)).isEqualTo("inserted");
+    }
+
+    @Test
+    void answersWriteThatWasQueuedBeforeTheUpgradeAtFailover() {
+        var reply = east.executeRequest(createPut(KEY, "queued before"));
+
+        upgradeAndFailOver();
+        east.runFor(Duration.ofMillis(100));
+
+        assertThat(reply.getErrorCode()).isEqualTo(ErrorCode.AMBIGUOUS);
     }
 
     private void upgradeAndFailOver() {
