@@ -14,6 +14,10 @@ import io.twinsite.server.health.HealthService;
 import io.twinsite.server.http.OpenRequests;
 import io.twinsite.server.kv.KvChannelInitializer;
 import io.twinsite.server.membership.MembershipService;
+import io.twinsite.server.node.HealthState;
+import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.node.NodeStorage;
+import io.twinsite.server.node.SystemClock;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.peer.PeerAcceptor;
@@ -61,7 +65,7 @@ final class NodeServer {
     private final DictionaryRegistry dictionaries = new DictionaryRegistry(
             CompressionSettings.DEFAULTS,
             task -> Thread.ofPlatform().name("dictionary-trainer").daemon().start(task));
-    private final HealthService health = new HealthService();
+    private final HealthState health = new HealthState();
     private final ListeningPort peerPort;
     private final ListeningPort kvPort;
     private final ListeningPort httpPort;
@@ -152,7 +156,7 @@ final class NodeServer {
                         Thread.ofPlatform().name("disk-monitor").daemon().factory())
                 .scheduleWithFixedDelay(
                         this::publishDiskState, 0, DiskMonitor.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        health.startChecks(services, controlLoop, this::haltNode);
+        new HealthService(health).startChecks(services, controlLoop, this::haltNode);
         storage.getWal().startWriter(Duration.ZERO, index -> runners.get(index).notifyWalSynced(), this::haltNode);
         runners.forEach(ShardRunner::startTicking);
     }

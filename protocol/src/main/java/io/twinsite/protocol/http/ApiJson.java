@@ -5,15 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.ser.impl.SimpleFilterProvider;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.twinsite.model.Attributes;
 import io.twinsite.model.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Encodes and decodes the API's JSON documents. Decoding ignores unknown properties. */
 public final class ApiJson {
@@ -53,5 +58,17 @@ public final class ApiJson {
 
     public static <T> T fromString(String json, Class<T> type) {
         return fromBytes(json.getBytes(UTF_8), type);
+    }
+
+    /** Returns the attributes by name. The store has validated each value, so it is embedded as written. */
+    public static Map<String, JsonNode> toAttributeValues(Attributes... attributeSets) {
+        var values = new TreeMap<String, JsonNode>();
+        for (Attributes attributes : attributeSets) {
+            attributes
+                    .toMap()
+                    .forEach((name, json) ->
+                            values.put(name, MAPPER.getNodeFactory().rawValueNode(new RawValue(json))));
+        }
+        return values;
     }
 }

@@ -1,7 +1,6 @@
 package io.twinsite.server.api;
 
 import io.twinsite.model.Site;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.feed.ChangeFeedRoutes;
 import io.twinsite.server.gateway.Gateways;
@@ -9,6 +8,7 @@ import io.twinsite.server.http.HttpChannelInitializer;
 import io.twinsite.server.http.HttpLimits;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.membership.MembershipService;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.replication.ReplicationRoutes;
 import io.twinsite.server.scan.ScanRoutes;
 import io.twinsite.server.status.HealthCollector;

@@ -1,12 +1,8 @@
 package io.twinsite.server.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.util.RawValue;
-import io.twinsite.model.Attributes;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
@@ -14,15 +10,12 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.MetadataJson;
-import io.twinsite.protocol.http.SalvagedWriteJson;
 import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.conflict.ConflictId;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Converts the store's records to the API's JSON documents. */
 public final class JsonViews {
@@ -36,7 +29,7 @@ public final class JsonViews {
                 Long.toUnsignedString(found.getVisibleCas()),
                 metadata.deleted(),
                 found.locked(),
-                parseAttributes(found.document().content().userAttributes(), metadata.localAttributes()));
+                ApiJson.toAttributeValues(found.document().content().userAttributes(), metadata.localAttributes()));
     }
 
     static ConflictJson toConflictJson(ConflictRecord conflict) {
@@ -52,7 +45,7 @@ public final class JsonViews {
                 bodyState == ConflictRecord.BodyState.DISCARDED,
                 bodyState == ConflictRecord.BodyState.PENDING,
                 Integer.toUnsignedLong(content.flags()),
-                parseAttributes(content.userAttributes()));
+                ApiJson.toAttributeValues(content.userAttributes()));
         var winner = toWinnerJson(conflict.winnerVersion(), conflict.winnerVector(), conflict.winnerContent());
         return new ConflictJson(
                 ConflictId.fromRecord(conflict).toString(),
@@ -83,35 +76,10 @@ public final class JsonViews {
                 winner.state() == WinnerContent.State.DELETED,
                 Base64.getEncoder().encodeToString(content.body()),
                 Integer.toUnsignedLong(content.flags()),
-                parseAttributes(content.userAttributes()));
-    }
-
-    public static SalvagedWriteJson toSalvagedWriteJson(Mutation write) {
-        Content content = write.content();
-        return new SalvagedWriteJson(
-                SalvagedWriteJson.FORMAT_VERSION,
-                write.key().toString(),
-                Base64.getEncoder().encodeToString(write.key().getBytes()),
-                VersionJson.fromVersion(write.version()),
-                write.kind().isTombstone(),
-                write.kind() == Mutation.Kind.PUT ? Base64.getEncoder().encodeToString(content.body()) : null,
-                Integer.toUnsignedLong(content.flags()),
-                parseAttributes(content.userAttributes()));
+                ApiJson.toAttributeValues(content.userAttributes()));
     }
 
     static String formatTime(long epochMillis) {
         return Instant.ofEpochMilli(epochMillis).toString();
-    }
-
-    // The store has validated each value, so it is embedded as written.
-    private static Map<String, JsonNode> parseAttributes(Attributes... attributeSets) {
-        var values = new TreeMap<String, JsonNode>();
-        for (Attributes attributes : attributeSets) {
-            attributes
-                    .toMap()
-                    .forEach((name, json) ->
-                            values.put(name, ApiJson.MAPPER.getNodeFactory().rawValueNode(new RawValue(json))));
-        }
-        return values;
     }
 }

@@ -2,10 +2,10 @@ package io.twinsite.server.feed;
 
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import java.util.Collection;
 import java.util.List;

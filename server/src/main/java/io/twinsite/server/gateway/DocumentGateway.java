@@ -6,7 +6,7 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.Shard;

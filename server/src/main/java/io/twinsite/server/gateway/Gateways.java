@@ -1,6 +1,6 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 
 /** How the client ports reach other nodes. A node has one instance, because each part registers procedures. */
 public record Gateways(

@@ -1,7 +1,7 @@
 package io.twinsite.server.gateway;
 
 import io.twinsite.model.Site;
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.NodeId;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import java.time.Duration;
 import java.util.Comparator;

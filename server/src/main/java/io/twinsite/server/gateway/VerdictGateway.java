@@ -4,8 +4,8 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.api.WriteEvidence;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.http.ApiException;
+import io.twinsite.server.node.NodeServices;
 import java.time.Duration;
 
 /** Finds out what became of one of this site's writes. */

@@ -1,8 +1,9 @@
 package io.twinsite.server.health;
 
 import io.netty.channel.EventLoop;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.node.HealthState;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.health.NodeHealth;
@@ -25,16 +26,12 @@ public final class HealthService {
     private static final Logger LOG = LoggerFactory.getLogger(HealthService.class);
     private static final long INTERVAL_MILLIS = HealthMonitor.CHECK_INTERVAL.toMillis();
 
-    private final NodeHealth health = new NodeHealth();
-    private volatile Duration injectedSyncDelay = Duration.ZERO;
+    private final HealthState state;
+    private final NodeHealth health;
 
-    public NodeHealth getHealth() {
-        return health;
-    }
-
-    /** Lengthens every sync of the log, for fault injection. */
-    public void injectSyncDelay(Duration delay) {
-        injectedSyncDelay = delay;
+    public HealthService(HealthState state) {
+        this.state = state;
+        this.health = state.getHealth();
     }
 
     /** Call it before the log's writer starts. {@code failureHandler} stops the node. */
@@ -89,7 +86,7 @@ public final class HealthService {
 
     private void recordSyncStart(SyncMeter.Source source) {
         health.getSyncMeter().recordStart(source, System.nanoTime());
-        Duration delay = injectedSyncDelay;
+        Duration delay = state.getInjectedSyncDelay();
         if (delay.isPositive()) {
             Blocking.sleepFor(delay);
         }

@@ -1,8 +1,8 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.raft.GroupStatus;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.placement.ReplicaReport;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.protocol.http.MemberState;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.placement.PossibleHolders;
 import io.twinsite.shard.placement.SiteReplicas;

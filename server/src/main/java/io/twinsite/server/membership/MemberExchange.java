@@ -1,9 +1,9 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.protocol.config.ConfigException;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.NodeId;
 import java.time.Duration;

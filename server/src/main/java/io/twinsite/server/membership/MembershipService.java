@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.http.MemberState;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.protocol.http.MemberState;
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.PlacementCoordinator.Plan;

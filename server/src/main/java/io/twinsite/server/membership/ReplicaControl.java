@@ -2,9 +2,9 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.shard.NodeId;

@@ -4,7 +4,7 @@ import io.twinsite.model.Key;
 import io.twinsite.protocol.http.LostDocumentJson;
 import io.twinsite.protocol.http.NodeIntegrity;
 import io.twinsite.protocol.http.ScrubStatus;
-import io.twinsite.server.NodeStorage;
+import io.twinsite.server.node.NodeStorage;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.repair.RepairStatus.LostDocument;
 import io.twinsite.storage.ScrubProgress;

@@ -2,8 +2,8 @@ package io.twinsite.server.status;
 
 import io.twinsite.model.Site;
 import io.twinsite.protocol.http.Alert;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import io.twinsite.shard.health.HealthStatus;
 import java.util.List;

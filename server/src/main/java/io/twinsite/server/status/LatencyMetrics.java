@@ -1,7 +1,7 @@
 package io.twinsite.server.status;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.shard.ShardLatencies.Stage;
 import java.util.List;
 import java.util.Locale;

@@ -2,9 +2,9 @@ package io.twinsite.server.status;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinsite.scheduler.WorkClass;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.Shard;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package io.twinsite.server.status;
 
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.replicator.api.ReplicatorStatus;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.SpaceLevel;

@@ -3,7 +3,7 @@ package io.twinsite.server.status;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiJson;
-import io.twinsite.server.NodeServices;
+import io.twinsite.server.node.NodeServices;
 
 /**
  * Describes the bucket to the Couchbase SDKs' {@code getBucket} and {@code waitUntilReady}. The Node.js SDK aborts its

@@ -1,9 +1,9 @@
 package io.twinsite.server.status;
 
 import io.twinsite.model.Site;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

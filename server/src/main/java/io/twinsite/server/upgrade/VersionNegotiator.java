@@ -1,9 +1,9 @@
 package io.twinsite.server.upgrade;
 
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.NodeId;
 import io.twinsite.storage.StorageException;

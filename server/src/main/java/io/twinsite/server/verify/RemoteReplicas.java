@@ -1,7 +1,7 @@
 package io.twinsite.server.verify;
 
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.NodeId;
 import java.time.Duration;
 

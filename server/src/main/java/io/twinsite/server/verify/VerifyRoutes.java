@@ -2,12 +2,12 @@ package io.twinsite.server.verify;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.protocol.http.ApiPaths;
-import io.twinsite.server.NodeServices;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Parameters;
 import io.twinsite.server.http.Route;
+import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.status.StatusCollector;
 import java.time.Duration;

@@ -35,11 +35,11 @@ import io.twinsite.protocol.http.StopCheck;
 import io.twinsite.protocol.http.VerdictResult;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.WriteResult;
-import io.twinsite.server.NodeServices;
-import io.twinsite.server.SystemClock;
 import io.twinsite.server.gateway.Gateways;
-import io.twinsite.server.health.HealthService;
 import io.twinsite.server.membership.MembershipService;
+import io.twinsite.server.node.HealthState;
+import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.node.SystemClock;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.peer.PeerIdentity;
@@ -206,7 +206,7 @@ class OpenApiTest {
                 new LeaderDirectory(Site.EAST, 1),
                 new ClusterRpc(new EmbeddedChannel().eventLoop(), identity, members),
                 null,
-                new HealthService(),
+                new HealthState(),
                 new ShardGroup(List.of(), 1));
     }
 }

@@ -1,4 +1,4 @@
-package io.twinsite.server;
+package io.twinsite.server.node;
 
 import io.twinsite.model.NodeClock;
 import java.io.IOException;

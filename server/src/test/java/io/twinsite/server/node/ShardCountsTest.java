@@ -1,4 +1,4 @@
-package io.twinsite.server;
+package io.twinsite.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

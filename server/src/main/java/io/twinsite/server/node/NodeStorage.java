@@ -1,4 +1,4 @@
-package io.twinsite.server;
+package io.twinsite.server.node;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.NodeConfig;
@@ -63,7 +63,7 @@ public final class NodeStorage {
     }
 
     /** Opens the node's data. An engine whose damage may cover every partition is set aside, and rebuilt by Raft. */
-    static NodeStorage open(NodeConfig config) {
+    public static NodeStorage open(NodeConfig config) {
         var directory = DataDirectory.open(
                 config.dataDirectory(),
                 new DataDirectory.Identity(config.clusterId(), config.name().toString(), config.partitionCount()));
@@ -80,7 +80,7 @@ public final class NodeStorage {
     }
 
     /** Returns the configuration with the shard count for which the storage was opened. */
-    NodeConfig getConfig() {
+    public NodeConfig getConfig() {
         return config;
     }
 
@@ -136,7 +136,7 @@ public final class NodeStorage {
         return wal;
     }
 
-    StorageEngine getEngine() {
+    public StorageEngine getEngine() {
         return engine;
     }
 }

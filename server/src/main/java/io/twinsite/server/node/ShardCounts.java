@@ -1,4 +1,4 @@
-package io.twinsite.server;
+package io.twinsite.server.node;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.NodeConfig;

@@ -1,11 +1,13 @@
-package io.twinsite.server;
+package io.twinsite.server.node;
 
 import io.twinsite.files.Directories;
+import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.protocol.http.ApiJson;
-import io.twinsite.server.api.JsonViews;
+import io.twinsite.protocol.http.SalvagedWriteJson;
+import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.disk.DiskFull;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,7 +71,7 @@ public final class SalvageDirectory implements SalvageStore {
         var bytes = new ByteArrayOutputStream();
         try (var member = new GZIPOutputStream(bytes)) {
             for (Mutation write : writes) {
-                member.write(ApiJson.toBytes(JsonViews.toSalvagedWriteJson(write)));
+                member.write(ApiJson.toBytes(toSalvagedWriteJson(write)));
                 member.write('\n');
             }
         }
@@ -148,5 +151,18 @@ public final class SalvageDirectory implements SalvageStore {
                     },
                     executor);
         }
+    }
+
+    private static SalvagedWriteJson toSalvagedWriteJson(Mutation write) {
+        Content content = write.content();
+        return new SalvagedWriteJson(
+                SalvagedWriteJson.FORMAT_VERSION,
+                write.key().toString(),
+                Base64.getEncoder().encodeToString(write.key().getBytes()),
+                VersionJson.fromVersion(write.version()),
+                write.kind().isTombstone(),
+                write.kind() == Mutation.Kind.PUT ? Base64.getEncoder().encodeToString(content.body()) : null,
+                Integer.toUnsignedLong(content.flags()),
+                ApiJson.toAttributeValues(content.userAttributes()));
     }
 }

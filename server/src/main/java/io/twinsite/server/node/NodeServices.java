@@ -1,10 +1,9 @@
-package io.twinsite.server;
+package io.twinsite.server.node;
 
 import io.netty.handler.ssl.SslContext;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
-import io.twinsite.server.health.HealthService;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.security.Authenticator;
@@ -23,7 +22,7 @@ public record NodeServices(
         LeaderDirectory leaders,
         ClusterRpc rpc,
         NodeStorage storage,
-        HealthService health,
+        HealthState health,
         ShardGroup shards) {
     /** Returns the TLS context of the KV and HTTP ports, or null if the node is configured without TLS. */
     public @Nullable SslContext createClientPortTls() {
