@@ -3,7 +3,7 @@
 import { isWrite, LOCKED_CAS, SITES } from "../history.js";
 import { listAcknowledgedWrites, listChanges, listSuccesses, precedesDataLoss } from "./key-history.js";
 
-const LANDING_TIMEOUT_MILLIS = 10_000;
+const APPLY_TIMEOUT_MILLIS = 10_000;
 // A request reaches its partition's leader this long after it was sent, at most, unless a node fails.
 const TRANSIT_MILLIS = 1_000;
 
@@ -71,7 +71,7 @@ const createDeadlineFunction = (history, site, faults) => {
   /** @param {number} arrival */
   const addLockTime = (arrival) =>
     Math.max(arrival, latestEnds[countPrefix(locks, ({ start }) => start < arrival + TRANSIT_MILLIS)]) +
-    LANDING_TIMEOUT_MILLIS;
+    APPLY_TIMEOUT_MILLIS;
   return (sendTime) =>
     faults.reduce(
       (deadline, { start, end }) => (start < deadline ? Math.max(deadline, addLockTime(end)) : deadline),

@@ -133,7 +133,7 @@ class Model:
         )
         return self.write_local(state._replace(locked=False, queue=queue), LOCKED_KEY, timestamp)
 
-    def land_head(self, state: State) -> State:
+    def apply_head(self, state: State) -> State:
         head, capped = state.queue[0], state.queue_capped
         state = state._replace(queue=state.queue[1:], queue_capped=capped and len(state.queue) > 1)
         arrival = min(head.arrival, head.cap)
@@ -193,7 +193,7 @@ class Model:
         if state.locked:
             yield state._replace(locked=False), ""
         elif state.queue:
-            yield self.land_head(state), ""
+            yield self.apply_head(state), ""
         for key in KEYS:
             yield from self.list_key_steps(state, key, budget)
 

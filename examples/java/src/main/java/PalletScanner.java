@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /** Records that a pallet was scanned at a dock, then waits for the other site's verdict on that write. */
 public final class PalletScanner {
-    // A write to a locked document is answered when it lands: up to 30 s for the lock, and 10 s after that.
+    // A write to a locked document is answered when it is applied: up to 30 s for the lock, and 10 s after that.
     private static final Duration KV_TIMEOUT = Duration.ofSeconds(45);
     private static final Duration LOCK_DURATION = Duration.ofSeconds(10);
     private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(30);

@@ -76,7 +76,7 @@ abstract class DataCompatibilityIT {
     }
 
     @Test
-    void landsQueuedWritesAndConvergesWithoutRebuildingAnyNode() {
+    void appliesQueuedWritesAndConvergesWithoutRebuildingAnyNode() {
         testCluster.waitForDocument("east", "locked", "queued-local");
 
         testCluster.assertSitesIdentical();

@@ -126,11 +126,11 @@ final class NodeServer {
                 .addShutdownHook(new Thread(() -> stopNode(membership, httpInitializer.getOpenRequests()), "shutdown"));
         new CredentialsWatcher(config.credentialsFile(), services.authenticator()).startPolling();
         new VersionNegotiator(services).startNegotiation();
-        var lanes = new ArrayList<PeerChannel>();
-        lanes.add(services.rpc().getPeerChannel());
-        runners.forEach(runner -> lanes.add(runner.getPeerChannel()));
-        peerPort.acceptConnections(List.of(controlLoop), new PeerAcceptor(lanes));
-        lanes.forEach(PeerChannel::startDialing);
+        var peerChannels = new ArrayList<PeerChannel>();
+        peerChannels.add(services.rpc().getPeerChannel());
+        runners.forEach(runner -> peerChannels.add(runner.getPeerChannel()));
+        peerPort.acceptConnections(List.of(controlLoop), new PeerAcceptor(peerChannels));
+        peerChannels.forEach(PeerChannel::startDialing);
         var _ = controlLoop.scheduleWithFixedDelay(
                 new SchedulingPolicy(config.shardCount(), config.tuning().pinShards())::applyToAllThreads,
                 0,

@@ -29,7 +29,7 @@ final class KvConnection {
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
     private static final int OUTPUT_BUFFER_BYTES = 16 << 10;
     private static final WriteBufferWaterMark UNSENT_BYTES_LIMIT = new WriteBufferWaterMark(32 << 20, 64 << 20);
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long INACTIVITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final InFlightTable inFlight = new InFlightTable();
     private final CompletableFuture<Void> connected = new CompletableFuture<>();
@@ -114,14 +114,14 @@ final class KvConnection {
     /** Fails timed-out requests, and closes the connection if the node has been silent meanwhile. */
     void expireRequests(long nowNanos) {
         if (inFlight.expireRequests(nowNanos)) {
-            closeIfSilent(nowNanos, SILENCE_TIMEOUT_NANOS);
+            closeIfInactive(nowNanos, INACTIVITY_TIMEOUT_NANOS);
         }
     }
 
     /** Closes the connection if, for {@code timeoutNanos}, requests have been in flight and the node has been silent. */
     void closeIfStalled(long nowNanos, long timeoutNanos) {
         if (!inFlight.isEmpty() && nowNanos - busySinceNanos > timeoutNanos) {
-            closeIfSilent(nowNanos, timeoutNanos);
+            closeIfInactive(nowNanos, timeoutNanos);
         }
     }
 
@@ -130,7 +130,7 @@ final class KvConnection {
         channel.close();
     }
 
-    private void closeIfSilent(long nowNanos, long timeoutNanos) {
+    private void closeIfInactive(long nowNanos, long timeoutNanos) {
         if (nowNanos - lastInputNanos > timeoutNanos) {
             close("the node does not answer");
         }

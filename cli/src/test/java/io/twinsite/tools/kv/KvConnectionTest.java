@@ -35,7 +35,7 @@ class KvConnectionTest {
     }
 
     @Test
-    void closesWhenItsOnlyRequestTimesOutInSilence() {
+    void closesWhenItsOnlyRequestTimesOutWithoutInput() {
         long nowNanos = System.nanoTime();
 
         registerRequest(nowNanos);

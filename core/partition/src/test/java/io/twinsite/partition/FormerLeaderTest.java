@@ -70,7 +70,7 @@ class FormerLeaderTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void acknowledgesQueuedWriteWhetherOrNotItsFirstLandingCommits(int survivingEntryCount) {
+    void acknowledgesQueuedWriteWhetherOrNotItsFirstApplicationCommits(int survivingEntryCount) {
         long token = createLockedDocument();
         var write = east.executeRequest(createPut(KEY, "queued"));
         proposeRequest(new Request.Unlock(KEY, token));

@@ -123,7 +123,7 @@ class RestartedReplicaTest {
     }
 
     @Test
-    void distrustsDiskCopiedWhileItsNodeWasTheOnlyVoter() {
+    void detectsStaleDiskCopiedWhileItsNodeWasTheOnlyVoter() {
         cluster.commitValues(GROUP, 1);
         nodeA.killProcess();
         nodeB.killProcess();

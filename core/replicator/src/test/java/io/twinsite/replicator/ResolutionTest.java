@@ -19,7 +19,7 @@ class ResolutionTest {
     private final Content localContent = sites.createEncodedContent(9);
 
     @Test
-    void keepsLocalWriteThatLandsBetweenReadAndSwap() {
+    void keepsLocalWriteAppliedBetweenReadAndSwap() {
         Mutation remoteWrite = sites.east.writeDocument(KEY, remoteContent);
         target.afterMetadataRead = key -> {
             target.afterMetadataRead = _ -> {};

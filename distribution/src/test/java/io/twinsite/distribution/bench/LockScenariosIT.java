@@ -13,7 +13,7 @@ class LockScenariosIT {
     static final TestCluster CLUSTER = new TestCluster();
 
     @Test
-    void deferredWritesLandDespiteRelockingAndFailover() {
+    void appliesDeferredWritesDespiteRelockingAndFailover() {
         BenchReport report = runBench(CLUSTER, "--scenario=locks", "--duration=6s");
 
         assertThat(report.check().predictedLoserCount()).isPositive();

@@ -101,7 +101,7 @@ class JavaSdkAttributeIT {
     }
 
     @Test
-    void showsTimedOutWriteAsQueuedUntilItLands() {
+    void showsTimedOutWriteAsQueuedUntilItIsApplied() {
         var specs = List.<LookupInSpec>of(LookupInSpec.get("$queued_writes").xattr(), LookupInSpec.get(""));
         var newBody = JsonObject.create().put("dock", 2);
         long token = east.getAndLock(key, Duration.ofSeconds(30)).cas();

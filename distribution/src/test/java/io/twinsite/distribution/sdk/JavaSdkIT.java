@@ -143,7 +143,7 @@ class JavaSdkIT {
     }
 
     @Test
-    void landsDeferredWriteAtExpiryAndRejectsTheExpiredToken() {
+    void appliesDeferredWriteAtExpiryAndRejectsTheExpiredToken() {
         long token = createLockedDocument(Duration.ofSeconds(1));
 
         east.upsert(key, 2);

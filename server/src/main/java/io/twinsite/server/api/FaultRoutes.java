@@ -52,7 +52,7 @@ final class FaultRoutes {
         services.health().injectSyncDelay(syncDelay);
         services.storage().getDiskMonitor().injectFullDisk(faults.diskFull());
         services.rpc().getPeerChannel().injectFaults(blockedNodes, sendDelay);
-        services.shards().listPeerChannels().forEach(lane -> lane.injectFaults(blockedNodes, sendDelay));
+        services.shards().listPeerChannels().forEach(peerChannel -> peerChannel.injectFaults(blockedNodes, sendDelay));
         return ApiResponse.ofJson(faults);
     }
 

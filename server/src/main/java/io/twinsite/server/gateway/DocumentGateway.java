@@ -23,7 +23,7 @@ public final class DocumentGateway {
     private static final LeaderRouter.Policy READ_POLICY =
             new LeaderRouter.Policy(LEADER_TIMEOUT, LEADER_TIMEOUT, true);
 
-    // A deferred write lands within 10 s of the expiry of a lock of up to 30 s.
+    // A deferred write is applied within 10 s of the expiry of a lock of up to 30 s.
     private static final LeaderRouter.Policy WRITE_POLICY =
             new LeaderRouter.Policy(LEADER_TIMEOUT, Duration.ofMinutes(1), false);
 

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drives the node's {@link HealthMonitor} on the event loop of the RPC lane, and times the node's syncs. Thread-safe. */
+/** Drives the node's {@link HealthMonitor} on the event loop of the RPC channel, and times the node's syncs. Thread-safe. */
 public final class HealthService {
     private static final Logger LOG = LoggerFactory.getLogger(HealthService.class);
     private static final long INTERVAL_MILLIS = HealthMonitor.CHECK_INTERVAL.toMillis();

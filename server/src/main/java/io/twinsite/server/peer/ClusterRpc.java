@@ -32,7 +32,7 @@ public final class ClusterRpc implements PeerListener {
 
     private final NodeId self;
     private final EventLoop eventLoop;
-    private final PeerChannel lane;
+    private final PeerChannel peerChannel;
     private final Executor handlerExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
     private final Set<NodeId> connectedPeers = ConcurrentHashMap.newKeySet();
@@ -44,27 +44,27 @@ public final class ClusterRpc implements PeerListener {
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
         this.self = identity.self();
         this.eventLoop = eventLoop;
-        lane = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
+        peerChannel = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
         relay = new RpcRelay(self, members, this);
         handlers.put(RpcRelay.METHOD, relay::forwardCall);
     }
 
-    /** Call it on this lane's event loop. */
+    /** Call it on this channel's event loop. */
     public void sendHealthProbe(NodeId target, byte[] frame) {
-        lane.sendFrame(target, 0, FrameKind.HEALTH_PROBE, frame, frame.length);
+        peerChannel.sendFrame(target, 0, FrameKind.HEALTH_PROBE, frame, frame.length);
     }
 
     public RpcRelay getRelay() {
         return relay;
     }
 
-    /** Sets the receiver of health probes, which this lane's event loop must own. */
+    /** Sets the receiver of health probes, which this channel's event loop must own. */
     public void setHealthMonitor(HealthMonitor monitor) {
         healthMonitor = monitor;
     }
 
     public PeerChannel getPeerChannel() {
-        return lane;
+        return peerChannel;
     }
 
     /** Registers {@code handler}, which runs on a virtual thread and may block. */
@@ -109,7 +109,7 @@ public final class ClusterRpc implements PeerListener {
                     monitor.receiveFrame(connection.getPeer(), buffer, length);
                 }
             }
-            default -> throw new MalformedDataException("frame does not belong on the RPC lane: kind=" + kind);
+            default -> throw new MalformedDataException("frame does not belong on the RPC channel: kind=" + kind);
         }
     }
 
@@ -142,7 +142,7 @@ public final class ClusterRpc implements PeerListener {
         writer.writeVarLong(callId);
         writer.writeString(method);
         writer.writeBytes(request);
-        if (!lane.sendFrame(target, 0, FrameKind.RPC_REQUEST, writer.getBuffer(), writer.getSize())) {
+        if (!peerChannel.sendFrame(target, 0, FrameKind.RPC_REQUEST, writer.getBuffer(), writer.getSize())) {
             failCall(callId, "is unreachable", false);
         }
     }

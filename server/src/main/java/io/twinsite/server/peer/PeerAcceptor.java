@@ -9,25 +9,25 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.List;
 
-/** Reads the preamble of each accepted connection and moves the connection to its lane. Runs on one event loop. */
+/** Reads the preamble of each accepted connection and moves the connection to its channel. Runs on one event loop. */
 public final class PeerAcceptor extends ChannelInitializer<Channel> {
-    private final List<PeerChannel> lanes;
+    private final List<PeerChannel> peerChannels;
     private final RefusalLog refusalLog = new RefusalLog();
 
-    /** {@code lanes} must be in order of lane index. */
-    public PeerAcceptor(List<PeerChannel> lanes) {
-        this.lanes = List.copyOf(lanes);
+    /** {@code peerChannels} must be in order of channel index. */
+    public PeerAcceptor(List<PeerChannel> peerChannels) {
+        this.peerChannels = List.copyOf(peerChannels);
     }
 
     @Override
     protected void initChannel(Channel channel) {
         channel.pipeline()
-                .addLast(new ReadTimeoutHandler(PeerConnection.SILENCE_TIMEOUT_SECONDS), new PreambleReader());
+                .addLast(new ReadTimeoutHandler(PeerConnection.INACTIVITY_TIMEOUT_SECONDS), new PreambleReader());
     }
 
-    /** A dialer that assumes more shards than this node has gets the last lane, whose greeting corrects it. */
-    private PeerChannel selectLane(int channelIndex) {
-        return lanes.get(Math.min(channelIndex, lanes.size() - 1));
+    /** A dialer that assumes more shards than this node has gets the last channel, whose greeting corrects it. */
+    private PeerChannel selectPeerChannel(int channelIndex) {
+        return peerChannels.get(Math.min(channelIndex, peerChannels.size() - 1));
     }
 
     private final class PreambleReader extends SimpleChannelInboundHandler<ByteBuf> {
@@ -43,22 +43,25 @@ public final class PeerAcceptor extends ChannelInitializer<Channel> {
             int channelIndex = Preamble.decodeChannelIndex(received);
 
             isMoving = true;
-            moveToPeerChannel(context.channel(), selectLane(channelIndex));
+            moveToPeerChannel(context.channel(), selectPeerChannel(channelIndex));
         }
 
-        private void moveToPeerChannel(Channel channel, PeerChannel lane) {
+        private void moveToPeerChannel(Channel channel, PeerChannel peerChannel) {
             channel.config().setAutoRead(false);
             channel.pipeline().remove(ReadTimeoutHandler.class);
             channel.deregister()
-                    .addListener(_ -> lane.getEventLoop().register(channel).addListener(registration -> {
-                        if (registration.isSuccess()) {
-                            channel.pipeline().remove(this);
-                            lane.acceptChannel(channel);
-                            // SslHandler flushes its reply to a ClientHello only on the read-complete event.
-                            channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
-                            channel.config().setAutoRead(true);
-                        }
-                    }));
+                    .addListener(_ -> peerChannel
+                            .getEventLoop()
+                            .register(channel)
+                            .addListener(registration -> {
+                                if (registration.isSuccess()) {
+                                    channel.pipeline().remove(this);
+                                    peerChannel.acceptChannel(channel);
+                                    // SslHandler flushes its reply to a ClientHello only on the read-complete event.
+                                    channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+                                    channel.config().setAutoRead(true);
+                                }
+                            }));
         }
 
         @Override

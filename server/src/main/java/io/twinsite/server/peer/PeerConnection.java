@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * delay recovery from a long outage by minutes.
  */
 public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
-    static final int SILENCE_TIMEOUT_SECONDS = 12;
+    static final int INACTIVITY_TIMEOUT_SECONDS = 12;
     static final int MAX_FRAME_BYTES = 256 << 20;
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 3;
@@ -66,7 +66,8 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     void startHandshake() {
         channel.config().setWriteBufferWaterMark(SEND_BUFFER_LIMIT);
-        channel.pipeline().addLast(new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0), this);
+        channel.pipeline()
+                .addLast(new IdleStateHandler(INACTIVITY_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0), this);
         handshake.sendGreeting();
     }
 

@@ -3,7 +3,7 @@ package io.twinsite.server.peer;
 import io.twinsite.shard.FrameKind;
 import io.twinsite.shard.NodeId;
 
-/** Receives a lane's events on the lane's event loop. */
+/** Receives a channel's events on the channel's event loop. */
 public interface PeerListener {
     /** Takes the first {@code length} bytes of {@code buffer}, which is reused. An exception closes {@code connection}. */
     void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length);

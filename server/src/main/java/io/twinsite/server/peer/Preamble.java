@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.twinsite.model.MalformedDataException;
 
-/** The first bytes of a peer connection, sent before TLS: magic number, wire format version and lane index. */
+/** The first bytes of a peer connection, sent before TLS: magic number, wire format version and channel index. */
 final class Preamble {
     static final int SIZE_BYTES = 6;
 

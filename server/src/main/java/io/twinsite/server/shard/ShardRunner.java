@@ -35,7 +35,7 @@ import java.util.function.Function;
  */
 public final class ShardRunner implements PeerListener {
     private final SingleThreadEventLoop eventLoop;
-    private final PeerChannel lane;
+    private final PeerChannel peerChannel;
     private final Shard shard;
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
@@ -55,8 +55,9 @@ public final class ShardRunner implements PeerListener {
         this.failureHandler = failureHandler;
         eventLoop = (SingleThreadEventLoop) Sockets.createEventLoop("shard-" + shardIndex);
         turns = new TurnScheduler(eventLoop, this::flushShard);
-        lane = new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
-        shard = shardFactory.apply(lane::sendFrame, input -> eventLoop.execute(() -> deliverInput(input)));
+        peerChannel =
+                new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
+        shard = shardFactory.apply(peerChannel::sendFrame, input -> eventLoop.execute(() -> deliverInput(input)));
         latencies = new ShardLatencies(shard);
     }
 
@@ -65,7 +66,7 @@ public final class ShardRunner implements PeerListener {
     }
 
     public PeerChannel getPeerChannel() {
-        return lane;
+        return peerChannel;
     }
 
     /** Starts the timer. The shard's replicas must be open. */

@@ -86,7 +86,7 @@ class SaturatedSiteTest {
     }
 
     @Test
-    void landsDeferredWritesWithinDeadlineAtTwiceTheSaturationRate() {
+    void appliesDeferredWritesWithinDeadlineAtTwiceTheSaturationRate() {
         Key key = createKey(KEY_COUNT);
         var lockOperations = new ArrayList<Operation>();
         runLoad(1, 1, () -> KEY_COUNT);

@@ -145,7 +145,7 @@ final class LockHolder {
         requestLock();
     }
 
-    /** Writes land in order, so probing the newest one that has arrived covers the older ones. */
+    /** Writes are applied in order, so probing the newest one that has arrived covers the older ones. */
     private void probeWriteIfDue() {
         Operation write = arrivedWrite;
         long dueNanos = timeline.findDueTime(arrivalNanos);

@@ -8,7 +8,7 @@ import java.util.stream.Gatherers;
 /**
  * The measurements of one load, without its warm-up. Rates and costs count acknowledged writes at both sites.
  *
- * @param lockDelay from the release of a lock until a write that it deferred has landed
+ * @param lockDelay from the release of a lock until a write that it deferred is applied
  * @param windows consecutive periods of {@link ServiceLevel#WINDOW}
  */
 public record LoadReport(

@@ -116,7 +116,7 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void detectsVersionGoingBackward() {
+    void detectsDecreasingVersion() {
         Operation first = model.upsertDocument(EAST, 10);
         model.upsertDocument(EAST, 20);
         model.recordRead(EAST, first.vector(), first.cas(), first.bodyId());
@@ -125,7 +125,7 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void detectsCasGoingBackward() {
+    void detectsDecreasingCas() {
         Operation write = model.upsertDocument(EAST, 10);
         model.recordRead(EAST, write.vector(), write.cas() + 1, write.bodyId());
 

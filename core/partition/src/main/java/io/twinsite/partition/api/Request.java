@@ -10,7 +10,7 @@ public sealed interface Request {
     record Get(Key key, boolean includeBody) implements Request {}
 
     /**
-     * A write or an import. Answered with {@link Response.Written} when it lands, which a lock delays.
+     * A write or an import. Answered with {@link Response.Written} when it is applied, which a lock delays.
      *
      * @param replyWhenQueued whether a deferred write is answered with {@link Response.Queued} instead
      */

@@ -10,7 +10,7 @@ public sealed interface Update {
         return !(this instanceof Put || this instanceof Delete);
     }
 
-    /** Computes the new body from the current one when it lands. Needs cluster version 2 to join a lock's queue. */
+    /** Computes the new body from the current one when it is applied. Needs cluster version 2 to join a lock's queue. */
     sealed interface Transform extends Update {}
 
     /**

@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a client's write at the moment when it lands (rules 1 and 6). A failed write has no effect. */
+/** Evaluates a client's write at the moment when it is applied (rules 1 and 6). A failed write has no effect. */
 public final class LocalWriter {
 
     private static final Content EMPTY_OBJECT =

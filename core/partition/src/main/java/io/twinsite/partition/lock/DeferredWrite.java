@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One entry of a document's durable queue. */
 sealed interface DeferredWrite {
-    /** Returns whether the document may be absent once this entry has landed. */
+    /** Returns whether the document may be absent once this entry is applied. */
     default boolean isDelete() {
         return switch (this) {
             case Local local -> local.write().update() instanceof Update.Delete;

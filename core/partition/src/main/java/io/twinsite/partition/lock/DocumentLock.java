@@ -94,7 +94,7 @@ final class DocumentLock {
         heldMismatches.holdReply(callback, mismatch);
     }
 
-    /** Returns a test of whether the entries that are queued now have landed, or wait for an operator. */
+    /** Returns a test of whether the entries that are queued now are applied, or wait for an operator. */
     BooleanSupplier watchQueuedEntries() {
         long endPosition = lockRecord.tailPosition;
         return () ->

@@ -135,7 +135,7 @@ public final class LockManager {
         state.getContext().countEvent(StoreCounter.DEFERRED_REPLICATED_WRITES);
     }
 
-    /** Returns a test of whether all the entries that are queued now have landed. */
+    /** Returns a test of whether all the entries that are queued now are applied. */
     public BooleanSupplier watchQueuedEntries() {
         var pendingQueues = new ArrayDeque<BooleanSupplier>();
         locks.values().forEach(lock -> pendingQueues.add(lock.watchQueuedEntries()));

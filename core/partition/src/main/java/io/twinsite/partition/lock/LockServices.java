@@ -11,7 +11,7 @@ import io.twinsite.partition.repair.DamageGuard;
 import java.util.function.Consumer;
 
 /**
- * The parts of a leader through which locks land the writes that they deferred.
+ * The parts of a leader through which locks apply the writes that they deferred.
  *
  * @param mutationResolver resolves a replicated write or purge marker against the newest state
  */

@@ -20,16 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the clients of one document's queue. A queued write takes two entries, which different leaders may propose:
- * it is retryable only if its enqueue is discarded, and has a result only once its landing commits.
+ * it is retryable only if its enqueue is discarded, and has a result only once its application commits.
  */
 final class QueueWaiters {
-    /** P4's limit on the time from the end of a lock until a queued write has landed. */
-    private static final long LANDING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** P4's limit on the time from the end of a lock until a queued write is applied. */
+    private static final long APPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final LeaderState state;
     private final DeferredReplies replies;
 
-    /** The clients whose writes this leadership has queued and not yet landed. */
+    /** The clients whose writes this leadership has queued and not yet applied. */
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
 
     /** The latest expiry of any lock in this leadership. A release does not lower it, because it may be discarded. */
@@ -48,7 +48,7 @@ final class QueueWaiters {
         }
     }
 
-    private record Landing(QueueWaiters owner, ReplyAddress address, boolean isAddressStored, Response response)
+    private record PendingReply(QueueWaiters owner, ReplyAddress address, boolean isAddressStored, Response response)
             implements CommitListener {
         @Override
         public void onCommitted() {
@@ -61,8 +61,8 @@ final class QueueWaiters {
         }
 
         @Override
-        public void onResolved(ProposalOutcome landingOutcome) {
-            if (landingOutcome == ProposalOutcome.COMMITTED) {
+        public void onResolved(ProposalOutcome applyOutcome) {
+            if (applyOutcome == ProposalOutcome.COMMITTED) {
                 onCommitted();
             }
         }
@@ -90,9 +90,9 @@ final class QueueWaiters {
         return write instanceof DeferredWrite.Local local ? local.replyAddress() : null;
     }
 
-    /** Answers a write that the open entry lands. */
+    /** Answers a write that the open entry applies. */
     void sendAfterCommit(ReplyAddress address, DeferredWrite.Local write, Response response) {
-        state.addCommitListener(new Landing(this, address, write.replyAddress() != null, response));
+        state.addCommitListener(new PendingReply(this, address, write.replyAddress() != null, response));
     }
 
     /** Returns whether newly queued writes hold their reply address, so that another leader can answer them. */
@@ -113,7 +113,7 @@ final class QueueWaiters {
     }
 
     private void startTimeout(List<ReplyAddress> addresses, boolean areStored) {
-        long timeoutNanos = Math.max(0, maxExpiryNanos - state.getClock().getNanos()) + LANDING_TIMEOUT_NANOS;
+        long timeoutNanos = Math.max(0, maxExpiryNanos - state.getClock().getNanos()) + APPLY_TIMEOUT_NANOS;
         replies.startTimeout(addresses, areStored ? timeoutNanos : 0, Replies.AMBIGUOUS);
     }
 }

@@ -136,7 +136,7 @@ final class WriteQueue {
         readAheadValues.clear();
     }
 
-    /** Ends the leadership. The queued writes land under the next leader. */
+    /** Ends the leadership. The queued writes are applied under the next leader. */
     void close() {
         admission.getDrainBudget().addDrainNanos(-estimateDrainNanos());
         waiters.close();

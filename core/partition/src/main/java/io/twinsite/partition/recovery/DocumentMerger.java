@@ -98,7 +98,7 @@ public final class DocumentMerger {
     }
 
     /**
-     * Returns whether {@code write} may be the replay of a write whose document was since deleted and purged. Replays land
+     * Returns whether {@code write} may be the replay of a write whose document was since deleted and purged. Replays apply
      * before this side's scan begins, and so before the peer's scan, whose entry for the key then removes it there.
      */
     public boolean mayRevivePurgedDocument(Mutation write, DocumentMetadata current) {

@@ -33,7 +33,7 @@ public final class StreamIdentity {
         this.branchId = createIdAfter(state.getValue(HeaderField.BRANCH_ID));
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
-            // A queued write lands with its arrival time, so with a queue the previous, lower value stays.
+            // A queued write is applied with its arrival time, so with a queue the previous, lower value stays.
             if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
                     && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
                 state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, state.getValue(HeaderField.HYBRID_CLOCK));

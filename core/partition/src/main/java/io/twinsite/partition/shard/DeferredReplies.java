@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * A shard's clients that wait for queued writes. Each write holds its client's {@link ReplyAddress}, so whichever leader
- * lands it can answer, even after this node's replica was removed.
+ * applies it can answer, even after this node's replica was removed.
  */
 public final class DeferredReplies {
     private final AdmissionControl admission;

@@ -69,7 +69,7 @@ public enum HeaderField {
     ELAPSED_CLOCK_OFFSET,
     /** The boot ID of the leader that logged {@link #ELAPSED_CLOCK}. */
     ELAPSED_CLOCK_BOOT_ID,
-    /** No local write that lands after {@link #BRANCH_LIMIT} was set has a timestamp up to this one. */
+    /** No local write that is applied after {@link #BRANCH_LIMIT} was set has a timestamp up to this one. */
     BRANCH_END_TIMESTAMP,
     /** The timestamp up to which this side retained all its own writes when it last went backward. */
     RETAINED_TIMESTAMP,

@@ -117,7 +117,7 @@ class BodyTransformTest {
 
     @ParameterizedTest
     @ValueSource(ints = {100, 2 << 20})
-    void landsQueuedTransformsInOrderAfterFailover(int bodyBytes) {
+    void appliesQueuedTransformsInOrderAfterFailover(int bodyBytes) {
         east.putDocument(KEY, "1");
         east.lockDocument(KEY);
         Stream.of(

@@ -50,7 +50,7 @@ class EarlyFailureTest {
         east.executeRequest(createDelete(KEY, Condition.EXISTS));
         east.failOver(0);
 
-        assertInsertLandsAtUnlock();
+        assertInsertIsAppliedAtUnlock();
     }
 
     @Test
@@ -60,7 +60,7 @@ class EarlyFailureTest {
         west.deleteDocument(KEY);
         TestStream.exchangeMutations(east, west);
 
-        assertInsertLandsAtUnlock();
+        assertInsertIsAppliedAtUnlock();
     }
 
     @Test
@@ -117,7 +117,7 @@ class EarlyFailureTest {
         assertThat(east.getBody(KEY)).isEqualTo("current");
     }
 
-    private void assertInsertLandsAtUnlock() {
+    private void assertInsertIsAppliedAtUnlock() {
         var insert = east.executeRequest(INSERT);
         assertThat(insert.getResponse()).isNull();
 

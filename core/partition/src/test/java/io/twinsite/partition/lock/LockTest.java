@@ -72,7 +72,7 @@ class LockTest {
     }
 
     @Test
-    void countsQueuedWriteUntilItsLandingCommits() {
+    void countsQueuedWriteUntilItsApplicationCommits() {
         east.executeRequest(createPut(KEY, "deferred"));
         east.submitRequest(new Request.Unlock(KEY, token));
 
@@ -86,7 +86,7 @@ class LockTest {
     }
 
     @Test
-    void landsDeferredEditWithItsFlags() {
+    void appliesDeferredEditWithItsFlags() {
         var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("note", "1")), new byte[] {1}, false, 7);
         east.executeRequest(new Request.Write(KEY, edit, Condition.ofCas(original.cas())));
 
@@ -106,7 +106,7 @@ class LockTest {
     }
 
     @Test
-    void landsDeferredWriteAtExpiryWithItsArrivalTime() {
+    void appliesDeferredWriteAtExpiryWithItsArrivalTime() {
         var reply = east.executeRequest(createPut(KEY, "deferred"));
         east.runFor(Duration.ofMillis(29_900));
         assertThat(reply.getResponse()).isNull();
@@ -342,7 +342,7 @@ class LockTest {
     }
 
     @Test
-    void landsWritesBehindFiftyThousandLocksThatExpireTogether() {
+    void appliesWritesBehindFiftyThousandLocksThatExpireTogether() {
         for (int index = 0; index < 50_000; index++) {
             var key = Key.of("key-" + index);
             east.submitRequest(createPut(key, "original"));

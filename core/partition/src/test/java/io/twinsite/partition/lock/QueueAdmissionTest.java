@@ -23,7 +23,7 @@ class QueueAdmissionTest {
     private final long token = createLockedDocument(KEY);
 
     @Test
-    void refusesWriteThatWouldMissDeadlineAndLandsTheAdmittedOnes() {
+    void refusesWriteThatWouldMissDeadlineAndAppliesTheAdmittedOnes() {
         leaveBudgetForWrites(3);
 
         assertThat(countAdmittedWrites()).isEqualTo(3);

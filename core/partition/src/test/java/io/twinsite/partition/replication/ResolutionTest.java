@@ -44,7 +44,7 @@ class ResolutionTest {
     }
 
     @Test
-    void failsSwapIfLocalWriteLandsAfterRead() {
+    void failsSwapIfLocalWriteIsAppliedAfterRead() {
         east.putDocument(KEY, "older");
         var stream = new TestStream(east, west);
         stream.readNext();

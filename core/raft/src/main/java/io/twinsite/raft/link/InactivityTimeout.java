@@ -25,11 +25,11 @@ final class InactivityTimeout {
     }
 
     void recordContact(long nowMillis) {
-        long silenceMillis = nowMillis - lastContactMillis;
-        if (hasExpired && silenceMillis < getTimeoutMillis() + settings.falseSuspicionMillis()) {
+        long inactivityMillis = nowMillis - lastContactMillis;
+        if (hasExpired && inactivityMillis < getTimeoutMillis() + settings.falseSuspicionMillis()) {
             multiplier = Math.min(2 * multiplier, MAX_MULTIPLIER);
         }
-        if (silenceMillis >= settings.timeoutMillis()) {
+        if (inactivityMillis >= settings.timeoutMillis()) {
             lastDelayMillis = nowMillis;
         } else if (nowMillis - lastDelayMillis >= settings.timeoutResetMillis()) {
             multiplier = 1;

@@ -16,7 +16,7 @@ public final class ShardLink {
     private final LinkSettings settings;
     private final LinkHost shard;
     private final FragmentSplitter splitter;
-    private final InactivityTimeout silenceTimeout;
+    private final InactivityTimeout inactivityTimeout;
     private ByteWriter bodyWriter = new ByteWriter();
     private long bootNonce;
     private long sentSequence;
@@ -32,7 +32,7 @@ public final class ShardLink {
         this.nodeId = nodeId;
         this.shardIndex = shardIndex;
         this.shard = shard;
-        this.silenceTimeout = new InactivityTimeout(settings);
+        this.inactivityTimeout = new InactivityTimeout(settings);
     }
 
     public boolean isReachable() {
@@ -80,7 +80,7 @@ public final class ShardLink {
             onEcho(header.echoedSequence());
         } else if (isForThisBoot && header.fragmentOffset() > 0) {
             // The fragments of one body share an echo, and newer echoes are queued behind them.
-            silenceTimeout.recordContact(shard.getNowMillis());
+            inactivityTimeout.recordContact(shard.getNowMillis());
         }
         return isInOrder;
     }
@@ -93,7 +93,7 @@ public final class ShardLink {
     }
 
     public void checkTimeout() {
-        isReachable = isReachable && !silenceTimeout.checkExpired(shard.getNowMillis());
+        isReachable = isReachable && !inactivityTimeout.checkExpired(shard.getNowMillis());
     }
 
     public void flush(boolean isHeartbeatEnabled) {
@@ -131,7 +131,7 @@ public final class ShardLink {
 
     private void onEcho(long sequence) {
         echoedSequence = sequence;
-        silenceTimeout.recordContact(shard.getNowMillis());
+        inactivityTimeout.recordContact(shard.getNowMillis());
         if (!isReachable) {
             isReachable = true;
             nextHeartbeatMillis = 0;

@@ -197,11 +197,11 @@ public final class Link {
 
     /** Returns whether either direction has stopped delivering frames. */
     public boolean isStalled(long nowNanos) {
-        return outboundStreamCount > 0 && getSilenceNanos(nowNanos) > STALL_TIMEOUT_NANOS;
+        return outboundStreamCount > 0 && getInactivityNanos(nowNanos) > STALL_TIMEOUT_NANOS;
     }
 
     /** Returns the time since the peer last confirmed a frame. */
-    public long getSilenceNanos(long nowNanos) {
+    public long getInactivityNanos(long nowNanos) {
         return nowNanos - lastConfirmedNanos;
     }
 

@@ -183,7 +183,7 @@ public final class Sender {
         StreamState state = stream.getState(nowNanos);
         return state == StreamState.STREAMING
                 || (state == StreamState.LINK_STALLED
-                        && (context.drainMonitor.isEliding() || stream.getSilenceNanos(nowNanos) < MAX_QUEUE_NANOS));
+                        && (context.drainMonitor.isEliding() || stream.getInactivityNanos(nowNanos) < MAX_QUEUE_NANOS));
     }
 
     private int getDataLimitBytes(Link link, long nowNanos) {

@@ -147,8 +147,8 @@ final class StreamSender {
     }
 
     /** Returns the time since the session's link last confirmed a frame, or 0 without a session. */
-    long getSilenceNanos(long nowNanos) {
-        return session == null ? 0 : session.link.getSilenceNanos(nowNanos);
+    long getInactivityNanos(long nowNanos) {
+        return session == null ? 0 : session.link.getInactivityNanos(nowNanos);
     }
 
     /** Returns the backlog's share of the retained bytes, assuming entries of equal size. */

@@ -7,7 +7,7 @@ import java.util.List;
 public final class ExitCondition {
     public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-    /** Covers the handovers, a lock of 30 s and the 10 s in which its queue lands. */
+    /** Covers the handovers, a lock of 30 s and the 10 s in which its queue drains. */
     public static final Duration MAX_EXIT_DELAY = Duration.ofSeconds(50);
 
     /** Limits the delay by clients that keep sending requests, as they do if no other node can lead. */

@@ -340,7 +340,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 Proxy.newProxyInstance(TargetStore.class.getClassLoader(), new Class<?>[] {TargetStore.class}, handler);
     }
 
-    // Reading the log also finds the deferred writes that land after their client's leader has gone.
+    // Reading the log also finds the deferred writes applied after their client's leader has gone.
     private void recordCommittedWrites() {
         var decoder = new BodyDecoder(
                 context.getDictionaries(),

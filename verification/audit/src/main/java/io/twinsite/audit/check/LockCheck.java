@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A lock excludes other locks and writes while it is held, and delays nothing for longer than promised. */
 record LockCheck(History history, SiteView local, Findings findings) {
-    private static final long LANDING_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long APPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     void checkKey() {
         var locks = local.selectOperations(operation -> operation.hasKind(Kind.LOCK) && operation.mayTakeEffect());
@@ -41,7 +41,7 @@ record LockCheck(History history, SiteView local, Findings findings) {
 
     /** Node faults may cost time, so only the writes whose deadline precedes the first such fault are checked. */
     private void checkLatency(Operation write, List<Operation> locks) {
-        long deadlineNanos = LANDING_NANOS
+        long deadlineNanos = APPLY_TIMEOUT_NANOS
                 + locks.stream()
                         .filter(lock -> lock.startNanos() < write.startNanos())
                         .mapToLong(lock -> lock.endNanos() + getDurationNanos(lock))

@@ -21,7 +21,7 @@ import java.util.function.Function;
  */
 final class SimulatedPlacement {
     // The server's timeouts are longer than most faults of a run.
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration INACTIVITY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MAX_REPORT_TIMEOUT = Duration.ofMillis(200);
     private static final Duration MIN_REPORT_TIMEOUT = Duration.ofMillis(10);
     private static final Duration MAX_ORDER_DELAY = Duration.ofMillis(300);
@@ -52,7 +52,7 @@ final class SimulatedPlacement {
     }
 
     private void pollCoordinator() {
-        lastReplyNanosByNode.values().removeIf(nanos -> scheduler.getNowNanos() - nanos > SILENCE_TIMEOUT.toNanos());
+        lastReplyNanosByNode.values().removeIf(nanos -> scheduler.getNowNanos() - nanos > INACTIVITY_TIMEOUT.toNanos());
         if (!coordinator.pollPlanDue(lastReplyNanosByNode.navigableKeySet())) {
             schedulePoll();
             return;
