@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * Delays one shard's index changes until a few dozen can be applied together. A change is dominated by cache misses,
- * and the processor overlaps those of a batch.
+ * and the processor overlaps those of a batch. Confined to the shard's thread.
  */
 public final class IndexUpdateQueue {
     private static final int CAPACITY = 32;

@@ -86,11 +86,7 @@ final class SegmentBackend implements DocumentBackend {
             this.partition = partition;
             this.unflushedBytes = unflushedBytes;
             this.reader = new DocumentReader(partition, shared, codec);
-            this.scanner = new DocumentScanner(
-                    (position, minCount) -> getIndex().listEntries(position, minCount),
-                    reader,
-                    loader,
-                    shared.segments());
+            this.scanner = new DocumentScanner(shared.indexes().get(partition), reader, loader, shared.segments());
         }
 
         @Override
@@ -154,11 +150,13 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public DocumentPage scanDocuments(long position, int maxCount, int maxBytes) {
+            updateQueue.applyQueuedEntries();
             return scanner.scanPage(position, maxCount, maxBytes, true);
         }
 
         @Override
         public DocumentPage scanMetadata(long position, int maxCount) {
+            updateQueue.applyQueuedEntries();
             return scanner.scanPage(position, maxCount, Integer.MAX_VALUE, false);
         }
 
