@@ -1,5 +1,6 @@
 package io.twinsite.simulation;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -349,6 +350,29 @@ class RecordRepairTest {
         assertThat(hasError(getDocument(WEST), ErrorCode.DATA_LOST)).isEqualTo(isLostAtRestoredSite);
         putDocument(EAST, NEW_BODY);
         assertSitesConverge();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replacementOfLostMetadataExceedsVersionInFuture(Site writingSite) {
+        long stepNanos = Duration.ofDays(365).toNanos();
+        List<SimulatedNode> nodes = cluster.getNodes(writingSite);
+        nodes.forEach(SimulatedNode::cutPower);
+        nodes.forEach(node -> node.stepClock(stepNanos));
+        nodes.forEach(SimulatedNode::startProcess);
+        putDocument(writingSite, BODY);
+        nodes.forEach(node -> node.stepClock(-stepNanos));
+        scheduler.runFor(SETTLING_DURATION.multipliedBy(2));
+        var futureVersion = ((Response.Found) getDocument(EAST)).document().metadata().version();
+        restartEast();
+        var healLink = scenario.cutLink();
+        loseDocument(KEY_TEXT);
+
+        putDocument(EAST, NEW_BODY);
+        healLink.run();
+
+        assertSitesConverge();
+        assertThat(((Response.Found) getDocument(WEST)).document().metadata().version()).isGreaterThan(futureVersion);
     }
 
     @Test

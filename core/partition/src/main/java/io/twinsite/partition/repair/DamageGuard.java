@@ -1,5 +1,6 @@
 package io.twinsite.partition.repair;
 
+import io.twinsite.partition.state.HeaderField;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
@@ -188,6 +189,8 @@ public final class DamageGuard {
     private void replaceLostMetadata(Key key) {
         long floor =
                 Math.max(records.getHighestCopyTimestamp(key), documents.getTimestampFloor(DocumentMetadata.ABSENT));
+        // The lost version may have been in the future, and the other site may be unreachable or behind.
+        floor = Math.max(floor, state.getValue(HeaderField.FUTURE_VERSION_LIMIT));
         var version = new Version(
                 Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
         putPlaceholder(key, version, version.timestamp());
