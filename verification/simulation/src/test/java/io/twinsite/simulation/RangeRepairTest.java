@@ -120,6 +120,21 @@ class RangeRepairTest {
     }
 
     @Test
+    void rewritesHeaderAgainSoonAfterSecondDamage() {
+        long startNanos = cluster.getScheduler().getNowNanos();
+
+        for (int round = 0; round < 2; round++) {
+            eastNodes.forEach(node -> damageRecord(node, KeySpace.PARTITION_STATE, 0));
+            detectDamage(false);
+            scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
+            waitForFlush();
+        }
+
+        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - startNanos))
+                .isLessThan(Duration.ofSeconds(20));
+    }
+
+    @Test
     void refusesRecordOfReplicaThatIsBehind() {
         Replica leader = getLeader();
         Replica follower = cluster.listReplicas(group).stream()
