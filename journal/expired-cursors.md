@@ -65,3 +65,7 @@ deletes ended with a correct copy too, six of them after a 410.
   Ignoring the gap whenever the checkpoint comes from a forgotten stream would be unsafe: a site that really lacks those
   writes would assist, and take their documents for purged ones. Telling the cases apart needs the final checkpoint of
   each replaced stream, so the cautious answer stays. The simulator now accepts it only after a second disaster.
+
+## After both sites are wiped
+
+Stream IDs and sequences then repeat, so an old cursor skipped changes. Cursors now include a hash of the Raft history, if 0.2.0 or later started it; the cursors of an upgraded partition stay valid. Starting the sequences at the wall time was rejected, because it relies on the clock and makes cursors longer still.

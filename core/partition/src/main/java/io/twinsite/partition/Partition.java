@@ -45,7 +45,9 @@ public final class Partition implements StateMachine {
         this.snapshots = new Snapshots(state);
         this.records = new ReplicaRecords(state, log);
         this.queries = new ReplicaQueries(
-                state, key -> leader != null && leader.getLocks().isLockQueued(key));
+                state,
+                log::getHistoryId,
+                key -> leader != null && leader.getLocks().isLockQueued(key));
     }
 
     /** Executes a client's request. {@code callback} runs exactly once; for a refusal, during this call. */

@@ -19,6 +19,7 @@ import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.conflict.ConflictFeedReader;
 import io.twinsite.partition.conflict.ConflictReader;
+import io.twinsite.partition.feed.FeedId;
 import io.twinsite.partition.lock.LockRecord;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
@@ -38,11 +39,13 @@ final class ReplicaQueries implements PartitionQueries {
 
     private final AppliedState state;
     private final PartitionHeader header;
+    private final LongSupplier historyId;
     private final ConflictReader conflicts;
     private final VerdictReader verdicts;
     private final Predicate<Key> isLockQueued;
 
-    ReplicaQueries(AppliedState state, Predicate<Key> isLockQueued) {
+    ReplicaQueries(AppliedState state, LongSupplier historyId, Predicate<Key> isLockQueued) {
+        this.historyId = historyId;
         this.state = state;
         this.header = state.getHeader();
         this.conflicts = new ConflictReader(state);
@@ -57,7 +60,7 @@ final class ReplicaQueries implements PartitionQueries {
 
     @Override
     public ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit) {
-        return new ConflictFeedReader(state).readPage(cursor, clampLimit(limit));
+        return new ConflictFeedReader(state, getFeedId()).readPage(cursor, clampLimit(limit));
     }
 
     @Override
@@ -88,7 +91,7 @@ final class ReplicaQueries implements PartitionQueries {
     @Override
     public ChangeCursor getEndCursor() {
         return ChangeCursor.ofSequence(header.getValue(HeaderField.CHANGE_SEQUENCE))
-                .withStreamId(header.getValue(HeaderField.OUTBOUND_STREAM_ID));
+                .withStreamId(getFeedId().getValue());
     }
 
     @Override
@@ -98,8 +101,7 @@ final class ReplicaQueries implements PartitionQueries {
 
     @Override
     public ChangePage readChanges(ChangeCursor cursor, int limit) {
-        return state.getChangeFeed()
-                .readChanges(cursor, clampLimit(limit), header.getValue(HeaderField.OUTBOUND_STREAM_ID));
+        return state.getChangeFeed().readChanges(cursor, clampLimit(limit), getFeedId());
     }
 
     @Override
@@ -158,6 +160,10 @@ final class ReplicaQueries implements PartitionQueries {
                 header.getValue(HeaderField.CHANGE_SEQUENCE),
                 header.getValue(HeaderField.MISSING_BODY_COUNT),
                 RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE)));
+    }
+
+    private FeedId getFeedId() {
+        return new FeedId(header.getValue(HeaderField.OUTBOUND_STREAM_ID), historyId.getAsLong());
     }
 
     private static int clampLimit(int limit) {

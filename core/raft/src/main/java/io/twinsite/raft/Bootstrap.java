@@ -24,7 +24,11 @@ final class Bootstrap {
 
     /** See {@link ReplicatedLog#isProofRequired}. */
     static boolean isProofRequired(Replica replica) {
-        return (replica.getHistoryId() & PROOF_REQUIRED_FLAG) != 0 || RecoveryEpochs.getEpoch(replica.getTerm()) != 0;
+        return !isLegacyHistory(replica) || RecoveryEpochs.getEpoch(replica.getTerm()) != 0;
+    }
+
+    static boolean isLegacyHistory(Replica replica) {
+        return (replica.getHistoryId() & PROOF_REQUIRED_FLAG) == 0;
     }
 
     static Membership createMembership(Replica replica, List<Integer> survivors) {

@@ -76,6 +76,11 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     @Override
+    public long getHistoryId() {
+        return Bootstrap.isLegacyHistory(replica) ? 0 : replica.getHistoryId();
+    }
+
+    @Override
     public long getRecoveryEpoch() {
         return RecoveryEpochs.getEpoch(replica.getTerm());
     }

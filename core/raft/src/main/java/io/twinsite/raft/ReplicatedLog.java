@@ -46,6 +46,11 @@ public interface ReplicatedLog {
         return false;
     }
 
+    /** Identifies the group's first boot. Returns 0 if a release before 0.2.0 started it. */
+    default long getHistoryId() {
+        return 0;
+    }
+
     /** Returns an index up to which every entry was already in this replica's log when the process started. */
     default long getRecoveredIndex() {
         return 0;

@@ -1,6 +1,5 @@
 package io.twinsite.simulation;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.hasError;
@@ -43,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flips a bit in a document's key, which destroys its metadata, or in its body. */
@@ -363,7 +363,8 @@ class RecordRepairTest {
         putDocument(writingSite, BODY);
         nodes.forEach(node -> node.stepClock(-stepNanos));
         scheduler.runFor(SETTLING_DURATION.multipliedBy(2));
-        var futureVersion = ((Response.Found) getDocument(EAST)).document().metadata().version();
+        var futureVersion =
+                ((Response.Found) getDocument(EAST)).document().metadata().version();
         restartEast();
         var healLink = scenario.cutLink();
         loseDocument(KEY_TEXT);
@@ -372,7 +373,8 @@ class RecordRepairTest {
         healLink.run();
 
         assertSitesConverge();
-        assertThat(((Response.Found) getDocument(WEST)).document().metadata().version()).isGreaterThan(futureVersion);
+        assertThat(((Response.Found) getDocument(WEST)).document().metadata().version())
+                .isGreaterThan(futureVersion);
     }
 
     @Test

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * @param scanEndSequence during a document scan, the sequence at which the feed resumes afterwards; after the scan,
  *     the last change made during it, until that is delivered; otherwise 0
  * @param scanPosition during a document scan, the engine's cursor in hexadecimal; otherwise empty
- * @param streamId the partition's outbound stream ID. A recovery replaces it, and may issue sequences a second time
+ * @param streamId the partition's {@link io.twinsite.partition.feed.FeedId}. A recovery replaces it, and may issue sequences a second time
  */
 public record ChangeCursor(long sequence, long scanEndSequence, String scanPosition, long streamId) {
     public static final ChangeCursor START = ofSequence(0);

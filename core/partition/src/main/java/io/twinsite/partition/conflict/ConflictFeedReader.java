@@ -5,6 +5,7 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.partition.api.ConflictFeedPage.Gap;
 import io.twinsite.partition.api.ConflictFeedPage.Item;
+import io.twinsite.partition.feed.FeedId;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
@@ -14,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's conflict records by sequence. Sequences are consecutive, so each absent one is a gap. */
-public record ConflictFeedReader(AppliedState state) {
+public record ConflictFeedReader(AppliedState state, FeedId feedId) {
     /** Returns up to {@code limit} records after {@code cursor}; null stands for the current end. */
     public ConflictFeedPage readPage(@Nullable ChangeCursor cursor, int limit) {
         long lastSequence = state.getHeader().getValue(HeaderField.CONFLICTS_LOST);
@@ -27,7 +28,7 @@ public record ConflictFeedReader(AppliedState state) {
     }
 
     private List<Item> readItems(ChangeCursor cursor, long lastSequence, int limit) {
-        if (cursor.streamId() != state.getHeader().getValue(HeaderField.OUTBOUND_STREAM_ID)) {
+        if (cursor.equals(ChangeCursor.START) ? feedId.isStreamReplaced() : cursor.streamId() != feedId.getValue()) {
             return List.of(createGap(Gap.RECOVERY, 0));
         }
         // A cursor is ahead on a deposed leader, and on a restored site until its handshake replaces the stream ID.
@@ -76,7 +77,6 @@ public record ConflictFeedReader(AppliedState state) {
     }
 
     private ChangeCursor createCursor(long sequence) {
-        return ChangeCursor.ofSequence(sequence)
-                .withStreamId(state.getHeader().getValue(HeaderField.OUTBOUND_STREAM_ID));
+        return ChangeCursor.ofSequence(sequence).withStreamId(feedId.getValue());
     }
 }

@@ -84,13 +84,14 @@ public final class ChangeFeed {
         publishedSequence.setRelease(lastSequence);
     }
 
-    /** Returns the page after {@code cursor}, in the history that the partition's {@code streamId} identifies. */
-    public ChangePage readChanges(ChangeCursor cursor, int limit, long streamId) {
-        if (StreamOffer.getGeneration(cursor.streamId()) > StreamOffer.getGeneration(streamId)) {
+    /** Returns the page after {@code cursor}, in the history that {@code feedId} identifies. */
+    public ChangePage readChanges(ChangeCursor cursor, int limit, FeedId feedId) {
+        if (feedId.isBefore(cursor.streamId())) {
             // This replica is a deposed leader, or has yet to detect that its site went backward.
             return new ChangePage(List.of(), cursor, false);
         }
         var page = readPage(cursor, limit);
+        long streamId = feedId.getValue();
         if (streamId == StreamOffer.INITIAL_STREAM_ID) {
             return page;
         }

@@ -1,6 +1,5 @@
 package io.twinsite.partition.repair;
 
-import io.twinsite.partition.state.HeaderField;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
@@ -21,6 +20,7 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;

@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 /** A cursor may expire only if a delete can follow it in the feed and is old enough to have been purged. */
 record ExpirationCheck(History history, SiteView local, SiteView peer) {
     /** {@code PARTITION.SEQUENCE}, then a sequence during or after a scan, then a position during a scan. */
-    private static final Pattern CURSOR = Pattern.compile("\\d+\\.(\\d+)(?:-(\\d+)(-\\p{XDigit}+)?)?");
+    private static final Pattern CURSOR =
+            Pattern.compile("\\d+\\.(\\d+)(?:-(\\d+)(-\\p{XDigit}+)?)?(?:_\\p{XDigit}+)?");
 
     /** Returns whether a delete of this key justifies {@code expiration}. */
     boolean isJustified(String key, FeedExpiration expiration) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  * partition from the beginning again if its cursor has expired.
  */
 final class FeedFollower {
+    private static final Pattern RETAINED_CURSOR = Pattern.compile("(\\d+\\.)(\\d+)((?:_.*)?)");
     private static final long RETRY_MILLIS = 200;
 
     private final Site site;
@@ -146,14 +148,15 @@ final class FeedFollower {
     private long findSegment(int partition, String cursor) {
         Change previous = lastChanges.get(partition);
         if (previous == null) {
-            return cursor.equals(partition + ".1") ? Change.FIRST_SEGMENT : ++segmentCount;
+            return cursor.matches(partition + "\\.1(_.*)?") ? Change.FIRST_SEGMENT : ++segmentCount;
         }
         return areConsecutive(previous.cursor(), cursor) ? previous.segment() : ++segmentCount;
     }
 
-    /** A retained change has the cursor {@code PARTITION.SEQUENCE}. Any other cursor may follow a gap. */
+    /** A retained change has the cursor {@code PARTITION.SEQUENCE[_HISTORY]}. Any other cursor may follow a gap. */
     private static boolean areConsecutive(String previous, String next) {
-        String[] parts = previous.split("\\.", -1);
-        return previous.matches("\\d+\\.\\d+") && next.equals(parts[0] + "." + (Long.parseLong(parts[1]) + 1));
+        var matcher = RETAINED_CURSOR.matcher(previous);
+        return matcher.matches()
+                && next.equals(matcher.group(1) + (Long.parseLong(matcher.group(2)) + 1) + matcher.group(3));
     }
 }

@@ -1,0 +1,41 @@
+package io.twinsite.partition.feed;
+
+import io.twinsite.model.StreamOffer;
+
+/**
+ * Identifies the history in which a partition's feeds have issued their sequences. The stream ID alone repeats after both
+ * sites have lost their disks, so a hash of the Raft history is mixed into it.
+ *
+ * @param historyId 0 for a history that a release before 0.2.0 started, whose cursors hold the plain stream ID
+ */
+public record FeedId(long streamId, long historyId) {
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    // A cursor's ID has 60 bits. A replaced stream's generation needs only the 12 below its history's tag.
+    private static final int TAG_SHIFT = 44;
+    private static final long TAG_MASK = 0xFFFFL << TAG_SHIFT;
+
+    /** Returns the value that cursors carry. */
+    public long getValue() {
+        return streamId ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0);
+    }
+
+    public boolean isStreamReplaced() {
+        return streamId != StreamOffer.INITIAL_STREAM_ID;
+    }
+
+    /** Returns whether {@code cursorValue} is from a later stream of the same history. */
+    boolean isBefore(long cursorValue) {
+        long untaggedValue = cursorValue ^ getHistoryTag();
+        return (untaggedValue & TAG_MASK) == 0
+                && StreamOffer.getGeneration(untaggedValue) > StreamOffer.getGeneration(streamId);
+    }
+
+    private long getHistoryHash() {
+        return (historyId * HASH_MULTIPLIER) >>> Integer.SIZE;
+    }
+
+    private long getHistoryTag() {
+        return (getHistoryHash() << TAG_SHIFT) & TAG_MASK;
+    }
+}
