@@ -20,6 +20,11 @@ Raft reacts only to silence. A node that was stopped for 400 ms of every 500 kep
 - **The transfer's 250 ms timeout.** In 19 of 1,000 simulated trials a leadership stayed; those examined had a 600 ms sync. With its entry cache full a leader applies only what it has synced, so its log never drained. Extending the timeout did not help, because background entries kept arriving. It now hands over once everything is committed.
 - **Large entries on a slow network** commit one fragment per round trip, which also outlasted the timeout. An ineligible leader now extends it while entries commit, to at most 2 s.
 
+A sync margin of 10 ms was wrong on separate virtual machines. In each of four clusters without a fault, some nodes
+synced in 13 to 44 ms against their peers' 1 to 5, and lost their leaderships for 15 s to 2 minutes. Beside one real fault,
+a single node then led all 64 partitions, and write p99 tripled. The margin came from modelling 100 IOPS as 20 ms per
+sync, but a disk with that cap showed 389 to 498 ms under load. The margin is now 100 ms, and the model 200 ms.
+
 ## Results
 
 One run each of 8cad2b63: 2 x 3 nodes on one busy machine, 1,024 partitions, 1,000 writes/s per site, emulated faults. The status is sampled once a second.

@@ -21,7 +21,7 @@ enum NodeFault {
     private static final long SLOW_SYNC_MILLIS = 600;
 
     /** A write and a flush at 100 operations per second. */
-    private static final long LOW_IOPS_SYNC_MILLIS = 20;
+    private static final long LOW_IOPS_SYNC_MILLIS = 200;
 
     private static final long NETWORK_DELAY_MILLIS = 50;
 

@@ -21,7 +21,9 @@ record HealthRules(
         List<HealthProbe> replies,
         List<List<NodeId>> confirmations) {
     static final int MIN_CUT_PEER_COUNT = 2;
-    static final long SYNC_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A leader does not wait for its own sync, so a smaller difference costs clients less than a handover. */
+    static final long SYNC_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long DELAY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int OUTLIER_FACTOR = 4;
 

@@ -22,7 +22,7 @@ public final class DegradationFaults {
     private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(600);
 
     /** A write and a flush at 100 operations per second. */
-    private static final Duration LOW_IOPS_SYNC_DELAY = Duration.ofMillis(20);
+    private static final Duration LOW_IOPS_SYNC_DELAY = Duration.ofMillis(200);
 
     private static final Duration NETWORK_DELAY = Duration.ofMillis(50);
     private static final Duration PAUSE_DURATION = Duration.ofMillis(400);
