@@ -87,3 +87,11 @@ records and a smaller cache, they need a read per record until the sorting has c
 
 A replay of 2 million writes read its backlog in the background, 175 MiB, and the shards read 1.2 MiB, a following
 `verify` included. The target still reads one record head per write, at a random offset.
+
+## A data race that only real machines showed
+
+The first backup beside load on 16.8 million cold documents stopped one node with a missing dictionary, and two others reported
+damaged segments whose files were intact. Readahead listed index entries through the shard's own view, which first applies the
+shard's queue of index updates. Two threads then applied that queue, and some entries went to another partition's index. We first
+suspected the new version state, the collector and the page cache. The simulator could not find it, because its threads never
+overlap. `IndexView` is now sealed to the two thread-safe views, and `ReadaheadThreadTest` uses real threads.

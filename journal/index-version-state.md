@@ -46,6 +46,21 @@ The standard mix has 0.25 gets per write. Each WAL commit fills whole blocks, so
 
 The estimate was 2 GB. It omitted the table's load factor and the CAS.
 
+On the production profile with uniform keys, one run each, on two sets of machines whose hosts withheld 23 to 27% and 7 to 11%
+of the CPU time:
+
+| | With version state | Its parent commit |
+|---|--:|--:|
+| Foreground page reads per write, at 18,750 writes/s per site | 0.30 | 1.79 |
+| CPU µs; context switches | 229; 1.7 | 268; 3.7 |
+| Disk KB; allocated KB | 7.4; 16.9 | 7.6; 16.9 |
+| Write p50 / p99, ms; the floor's | 33 / 688; 17 / 65 | 37 / 163; 16 / 71 |
+| Memory without the page cache, GB | 6.26 | 5.67 |
+| Disks capped at 6,000 IOPS, at 14,000: write p50 / p99, ms | 30 / 226 | 242 / 709 |
+| The same: lag p99 | 0.34 s | 16 s |
+
+The capped disk decided it. Without a cap, these runs show no gain in latency.
+
 ## Costs
 
 - A read needs two records from a put until the next import. It already did after an import.

@@ -26,6 +26,20 @@ up to 1 ms and cost no CPU, so the frame counts compare the layouts and predict 
 The expected number of paused partitions is equal: overlapping sets pause a third as many, three times as often. Failures
 within one rack pause nothing in either layout.
 
+On 2 x 12 four-core machines with 1.3 million Zipf keys, one run each. A node was killed at 100,000 writes/s per site and
+started again after 28 s. During the disjoint run, two other nodes led nothing because of [a wrong health margin](node-health.md).
+
+| | Disjoint | Overlapping |
+|---|--:|--:|
+| Most leaderships on a node that took over (85 before) | 131 | 104 |
+| Write p99 in ms: before the kill; from 5 s after it; after the restart | 121; 125; 165 | 322; 137; 157 |
+| Leaderships back after | 27.5 s | 25.5 s |
+| CPU µs per write at that rate | 162 | 168 |
+| Saturation per site; CPU µs and packets per write there | 176,000; 101; 0.69 | 160,000; 111; 1.02 |
+
+The 322 ms includes a few seconds in which some writes took up to 9 s; we did not find the cause. At 60% of saturation neither
+layout had a tail from the failure, so this run shows overlapping's cost and not its gain. Rebuild times were not compared.
+
 Single failures are far more frequent than double ones, so new clusters overlap. `replica_layout` selects either.
 
 ## Construction
