@@ -31,7 +31,7 @@ import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.MutationResolver;
 import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.replication.TombstonePurger;
-import io.twinsite.partition.shard.AdmissionControl;
+import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.shard.StoreSettings;
@@ -57,7 +57,7 @@ final class PartitionLeader {
     private static final Response.Failure TOO_MANY_REQUESTS = new Response.Failure(
             ErrorCode.OVERLOADED,
             "too many requests for the partition are in progress: active_requests=%1$d, limit=%1$d"
-                    .formatted(AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION));
+                    .formatted(ResourceLimits.MAX_ACTIVE_REQUESTS_PER_PARTITION));
 
     private final ShardContext context;
     private final LeaderState state;
@@ -220,19 +220,19 @@ final class PartitionLeader {
         if (FirstHandshake.isAwaited(state)) {
             return FirstHandshake.REFUSAL;
         }
-        var admission = context.getAdmission();
+        var resourceLimits = context.getResourceLimits();
         // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
         if (state.isRequestLimitReached() && !locks.isReleaseByHolder(request)) {
             return TOO_MANY_REQUESTS;
         }
         boolean addsData = request instanceof Request.Write || request instanceof Request.Lock;
-        return addsData ? admission.checkWrite() : admission.checkRead();
+        return addsData ? resourceLimits.checkWrite() : resourceLimits.checkRead();
     }
 
     // After a read-index the committed state holds every acknowledged write, so a read need not wait for later ones.
     private Response readDocument(Request.Get get) {
         var documents = state.getCommitted().getStorage().getDocuments();
-        var refusal = context.getAdmission().checkDocumentLoad();
+        var refusal = context.getResourceLimits().checkDocumentLoad();
         if (refusal != null && documents.estimateSizeBytes(get.key()) > MAX_UNLIMITED_READ_BYTES) {
             return refusal;
         }
@@ -243,7 +243,7 @@ final class PartitionLeader {
             return locks.createReadResponse(get.key(), null);
         }
         var stored = document.content();
-        context.getAdmission().addReadBytes(stored.getSizeBytes());
+        context.getResourceLimits().addReadBytes(stored.getSizeBytes());
         var content = state.getBodyDecoder().decodeContent(stored);
         return locks.createReadResponse(get.key(), new Document(get.key(), document.metadata(), content));
     }

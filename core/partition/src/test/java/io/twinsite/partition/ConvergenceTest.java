@@ -117,7 +117,7 @@ class ConvergenceTest {
             assertThat(List.of(
                             status.lockCount(),
                             status.deferredCount(),
-                            site.getContext().getAdmission().getPendingBytes()))
+                            site.getContext().getResourceLimits().getPendingBytes()))
                     .containsOnly(0L);
         }
 

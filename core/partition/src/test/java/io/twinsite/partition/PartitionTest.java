@@ -15,7 +15,7 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
-import io.twinsite.partition.shard.AdmissionControl;
+import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.TestSite;
 import java.time.Duration;
@@ -148,7 +148,7 @@ class PartitionTest {
     @Test
     void refusesRequestsBeyondActiveLimitAtOnceAndRecovers() {
         for (int round = 0; round < 2; round++) {
-            for (int index = 0; index < AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION / 2; index++) {
+            for (int index = 0; index < ResourceLimits.MAX_ACTIVE_REQUESTS_PER_PARTITION / 2; index++) {
                 east.submitRequest(new Request.Get(KEY, true));
                 east.submitRequest(createPut(KEY, round + "-" + index));
             }
@@ -203,7 +203,7 @@ class PartitionTest {
     }
 
     private void fillActiveRequests() {
-        for (int index = 0; index < AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION; index++) {
+        for (int index = 0; index < ResourceLimits.MAX_ACTIVE_REQUESTS_PER_PARTITION; index++) {
             east.submitRequest(new Request.Get(KEY, true));
         }
     }

@@ -46,7 +46,7 @@ final class RequestExecutor implements AdmissionController.Host {
 
     @Override
     public boolean hasCapacity() {
-        return context.getAdmission().hasCapacity()
+        return context.getResourceLimits().hasCapacity()
                 && persistence.getPendingWalBytes() <= ShardPersistence.MAX_PENDING_WAL_BYTES;
     }
 

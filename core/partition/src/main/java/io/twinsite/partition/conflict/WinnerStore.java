@@ -7,7 +7,7 @@ import io.twinsite.model.Version;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.AdmissionControl;
+import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.NotResidentException;
@@ -30,7 +30,7 @@ public final class WinnerStore {
     private static final int MAX_CACHED_LARGE_COPIES = 1024;
 
     private final LeaderState state;
-    private final AdmissionControl admission;
+    private final ResourceLimits resourceLimits;
 
     // Separate caches keep the many small winners from evicting those that are expensive to copy again.
     private final SequencedMap<Key, Copy> smallCopies = new LinkedHashMap<>();
@@ -42,7 +42,7 @@ public final class WinnerStore {
 
     WinnerStore(LeaderState state) {
         this.state = state;
-        this.admission = state.getContext().getAdmission();
+        this.resourceLimits = state.getContext().getResourceLimits();
     }
 
     /**
@@ -53,7 +53,7 @@ public final class WinnerStore {
         if (!isEnabled() || current.deleted() || findCopy(key, current.version()) != null) {
             return true;
         }
-        if (!admission.hasWinnerCapacity()) {
+        if (!resourceLimits.hasWinnerCapacity()) {
             return false;
         }
         try {
@@ -66,7 +66,7 @@ public final class WinnerStore {
 
     /** Returns whether a drain may apply another entry of {@code key}, which may copy the document. */
     public boolean hasCapacityFor(Key key) {
-        return admission.hasWinnerCapacity()
+        return resourceLimits.hasWinnerCapacity()
                 || state.getCommitted().getStorage().getDocuments().estimateSizeBytes(key) < LARGE_CONTENT_BYTES;
     }
 
@@ -182,8 +182,8 @@ public final class WinnerStore {
         byte[] value = WinnerRows.encodeContent(content);
         int sizeBytes = value.length;
         state.putRecord(Table.CONFLICT_WINNERS, rowKey, value);
-        admission.addPendingWinnerBytes(sizeBytes);
-        state.addCommitListener(CommitListener.ofEitherOutcome(() -> admission.addPendingWinnerBytes(-sizeBytes)));
+        resourceLimits.addPendingWinnerBytes(sizeBytes);
+        state.addCommitListener(CommitListener.ofEitherOutcome(() -> resourceLimits.addPendingWinnerBytes(-sizeBytes)));
     }
 
     private void putCount(long winnerId, long referenceCount) {

@@ -30,7 +30,7 @@ final class HeldMismatches {
 
     void holdReply(Consumer<Response> callback, Response.Failure mismatch) {
         heldReplies.add(new HeldReply(callback, mismatch, state.startTimer(MAX_HOLD_NANOS, this::sendOldestReply)));
-        state.getContext().getAdmission().addDeferredReplies(1);
+        state.getContext().getResourceLimits().addDeferredReplies(1);
     }
 
     void sendReplies() {
@@ -54,7 +54,7 @@ final class HeldMismatches {
     private HeldReply removeOldestReply() {
         var reply = heldReplies.remove();
         state.getContext().getTimers().cancelTimer(reply.timer());
-        state.getContext().getAdmission().addDeferredReplies(-1);
+        state.getContext().getResourceLimits().addDeferredReplies(-1);
         return reply;
     }
 }

@@ -178,7 +178,7 @@ public final class LockManager {
     }
 
     private void holdMismatch(DocumentLock lock, Response.Failure mismatch, Consumer<Response> callback) {
-        var refusal = state.getContext().getAdmission().checkDeferredReply();
+        var refusal = state.getContext().getResourceLimits().checkDeferredReply();
         if (refusal == null) {
             lock.holdMismatch(callback, mismatch);
         } else {

@@ -9,9 +9,9 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.BodyTransformer;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.shard.AdmissionControl;
 import io.twinsite.partition.shard.DrainBudget;
 import io.twinsite.partition.shard.ReplyAddress;
+import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import io.twinsite.scheduler.WorkClass;
@@ -31,7 +31,7 @@ final class WriteQueue {
     private static final int MAX_READ_AHEAD_BYTES = 32 << 10;
 
     private final LeaderState state;
-    private final AdmissionControl admission;
+    private final ResourceLimits resourceLimits;
     private final Key key;
     private final LockRecord lockRecord;
     private final QueueWaiters waiters;
@@ -50,8 +50,8 @@ final class WriteQueue {
         this.key = key;
         this.lockRecord = lockRecord;
         this.waiters = new QueueWaiters(state);
-        this.admission = state.getContext().getAdmission();
-        admission.getDrainBudget().addDrainNanos(estimateDrainNanos());
+        this.resourceLimits = state.getContext().getResourceLimits();
+        resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos());
     }
 
     boolean mayHoldDelete() {
@@ -79,8 +79,8 @@ final class WriteQueue {
                 callback != null && waiters.areAddressesStored() ? address : null,
                 chargedBytes);
         byte[] value = DeferredWriteCodec.encodeValue(write);
-        var refusal =
-                admission.checkDeferral(lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes);
+        var refusal = resourceLimits.checkDeferral(
+                lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes);
         if (refusal != null) {
             return refusal;
         }
@@ -138,7 +138,7 @@ final class WriteQueue {
 
     /** Ends the leadership. The queued writes are applied under the next leader. */
     void close() {
-        admission.getDrainBudget().addDrainNanos(-estimateDrainNanos());
+        resourceLimits.getDrainBudget().addDrainNanos(-estimateDrainNanos());
         waiters.close();
     }
 
@@ -192,7 +192,7 @@ final class WriteQueue {
     private void updateCounts(DeferredWrite write, int delta, int deltaBytes) {
         long countedBytes = Math.max(deltaBytes, -lockRecord.queuedBytes);
         lockRecord.queuedBytes += countedBytes;
-        admission.getDrainBudget().addDrainNanos(DrainBudget.estimateDrainNanos(delta, countedBytes));
+        resourceLimits.getDrainBudget().addDrainNanos(DrainBudget.estimateDrainNanos(delta, countedBytes));
         state.addValue(HeaderField.DEFERRED_COUNT, delta);
         if (write instanceof DeferredWrite.Local) {
             lockRecord.localWriteCount += delta;

@@ -57,7 +57,7 @@ public final class BatchTask {
         if (hasWork
                 && !isQueued
                 && (uncommittedBatchCount < MIN_PIPELINED_BATCHES
-                        || state.getContext().getAdmission().hasSpareMemory())) {
+                        || state.getContext().getResourceLimits().hasSpareMemory())) {
             isQueued = true;
             queue.addTask(this::runBatch);
         }

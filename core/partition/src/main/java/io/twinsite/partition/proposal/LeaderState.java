@@ -7,7 +7,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.compression.BodyDecoder;
-import io.twinsite.partition.shard.AdmissionControl;
+import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.TimerQueue;
 import io.twinsite.partition.state.AppliedState;
@@ -91,14 +91,14 @@ public final class LeaderState {
         return isClosed;
     }
 
-    /** See {@link AdmissionControl#addActiveRequests}. */
+    /** See {@link ResourceLimits#addActiveRequests}. */
     public void addActiveRequests(int deltaCount) {
         activeRequestCount += deltaCount;
-        context.getAdmission().addActiveRequests(deltaCount);
+        context.getResourceLimits().addActiveRequests(deltaCount);
     }
 
     public boolean isRequestLimitReached() {
-        return activeRequestCount >= AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION;
+        return activeRequestCount >= ResourceLimits.MAX_ACTIVE_REQUESTS_PER_PARTITION;
     }
 
     public @Nullable DocumentMetadata getMetadata(Key key) {
@@ -237,7 +237,7 @@ public final class LeaderState {
         for (var effect : entry.effects) {
             overlay.removeEffect(effect);
         }
-        context.getAdmission().addPendingBytes(-entry.sizeBytes);
+        context.getResourceLimits().addPendingBytes(-entry.sizeBytes);
         if (committed.getHeader().getValue(HeaderField.LAST_SEQUENCE) != oldLastSequence) {
             context.notifyMutationsCommitted(committed.getPartition());
         }
@@ -265,7 +265,7 @@ public final class LeaderState {
         }
         while (!proposedEntries.isEmpty()) {
             var entry = proposedEntries.remove();
-            context.getAdmission().addPendingBytes(-entry.sizeBytes);
+            context.getResourceLimits().addPendingBytes(-entry.sizeBytes);
             entry.effects.forEach(overlay::removeEffect);
             entry.listeners.forEach(CommitListener::onLeadershipLost);
             unresolvedEntries.addEntry(proposals.abandonEntry(), entry.listeners);
@@ -285,7 +285,7 @@ public final class LeaderState {
 
     private void chargeBytes(PendingEntry entry, int sizeBytes) {
         entry.sizeBytes += sizeBytes;
-        context.getAdmission().addPendingBytes(sizeBytes);
+        context.getResourceLimits().addPendingBytes(sizeBytes);
     }
 
     private void proposeOpenEntry() {

@@ -91,12 +91,12 @@ public final class Replies {
 
     /** Requests a read-index, and charges the wait to the shard's memory budget. */
     public void confirmLeadership(ReadIndexCallback callback) {
-        var admission = state.getContext().getAdmission();
+        var resourceLimits = state.getContext().getResourceLimits();
         state.addActiveRequests(1);
-        admission.addPendingBytes(LeaderState.REQUEST_OVERHEAD_BYTES);
+        resourceLimits.addPendingBytes(LeaderState.REQUEST_OVERHEAD_BYTES);
         state.getLog().requestReadIndex(isConfirmed -> {
             state.addActiveRequests(-1);
-            admission.addPendingBytes(-LeaderState.REQUEST_OVERHEAD_BYTES);
+            resourceLimits.addPendingBytes(-LeaderState.REQUEST_OVERHEAD_BYTES);
             callback.onReadIndex(isConfirmed && !state.isClosed());
         });
     }

@@ -67,7 +67,7 @@ public final class StaleReadGuard {
         } else {
             waitingRequests.add(new WaitingRequest(request, callback));
             state.getContext()
-                    .getAdmission()
+                    .getResourceLimits()
                     .addPendingBytes(waitingRequests.getLast().estimateSizeBytes());
         }
         return true;
@@ -110,7 +110,7 @@ public final class StaleReadGuard {
         isWaiting = false;
         while (!waitingRequests.isEmpty()) {
             var waiting = waitingRequests.remove();
-            state.getContext().getAdmission().addPendingBytes(-waiting.estimateSizeBytes());
+            state.getContext().getResourceLimits().addPendingBytes(-waiting.estimateSizeBytes());
             handler.accept(waiting.request(), waiting.callback());
         }
     }

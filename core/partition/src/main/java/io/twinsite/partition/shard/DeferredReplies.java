@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * applies it can answer, even after this node's replica was removed.
  */
 public final class DeferredReplies {
-    private final AdmissionControl admission;
+    private final ResourceLimits resourceLimits;
     private final TimerQueue timers;
     private final Map<Long, Consumer<Response>> callbacksById = new HashMap<>();
     private int nodeNumber;
@@ -24,8 +24,8 @@ public final class DeferredReplies {
         void sendReply(int partition, ReplyAddress address, Response response);
     }
 
-    DeferredReplies(AdmissionControl admission, TimerQueue timers) {
-        this.admission = admission;
+    DeferredReplies(ResourceLimits resourceLimits, TimerQueue timers) {
+        this.resourceLimits = resourceLimits;
         this.timers = timers;
     }
 
@@ -42,7 +42,7 @@ public final class DeferredReplies {
 
     public void addWaiter(long waiterId, Consumer<Response> callback) {
         callbacksById.put(waiterId, callback);
-        admission.addDeferredReplies(1);
+        resourceLimits.addDeferredReplies(1);
     }
 
     /** Passes the committed result of a queued write to its client, at this node or another. */
@@ -58,7 +58,7 @@ public final class DeferredReplies {
     public void completeWaiter(long waiterId, Response response) {
         var callback = callbacksById.remove(waiterId);
         if (callback != null) {
-            admission.addDeferredReplies(-1);
+            resourceLimits.addDeferredReplies(-1);
             callback.accept(response);
         }
     }

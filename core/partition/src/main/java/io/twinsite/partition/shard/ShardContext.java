@@ -32,7 +32,7 @@ public final class ShardContext {
     private final BodyCompressor compressor;
     private final IntConsumer mutationListener;
     private final TimerQueue timers;
-    private final AdmissionControl admission;
+    private final ResourceLimits resourceLimits;
     private final DeferredReplies deferredReplies;
     private final ChangeRing changeRing;
     private long scanEndNanos = Long.MIN_VALUE;
@@ -65,15 +65,15 @@ public final class ShardContext {
         this.mutationListener = mutationListener;
         this.scheduler = new ShardScheduler(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
-        this.admission = new AdmissionControl(settings, storage);
-        this.deferredReplies = new DeferredReplies(admission, timers);
+        this.resourceLimits = new ResourceLimits(settings, storage);
+        this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.changeRing = new ChangeRing(settings.changeFeedBytes());
     }
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */
     public void tick() {
-        admission.startTick();
+        resourceLimits.startTick();
         timers.runDueTimers();
         backlogBudget.checkIfDue(clock.getMonotonicNanos());
     }
@@ -162,8 +162,8 @@ public final class ShardContext {
         return timers;
     }
 
-    public AdmissionControl getAdmission() {
-        return admission;
+    public ResourceLimits getResourceLimits() {
+        return resourceLimits;
     }
 
     /** Returns the times from the end of a lock until its queue was drained. Thread-safe. */

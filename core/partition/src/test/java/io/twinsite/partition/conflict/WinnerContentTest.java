@@ -142,7 +142,7 @@ class WinnerContentTest {
             west.getContext().flush();
         }
 
-        assertThat(west.getContext().getAdmission().getPendingBytes()).isLessThan(10 << 20);
+        assertThat(west.getContext().getResourceLimits().getPendingBytes()).isLessThan(10 << 20);
         west.runUntilIdle();
         assertThat(west.listConflicts())
                 .hasSize(32)

@@ -83,7 +83,7 @@ class QueueAdmissionTest {
     private void leaveBudgetForWrites(int writeCount) {
         long remainingNanos = writeCount * WRITE_NANOS + WRITE_NANOS / 2;
         east.getContext()
-                .getAdmission()
+                .getResourceLimits()
                 .getDrainBudget()
                 .addDrainNanos(DrainBudget.MAX_DRAIN_TIME.toNanos() - remainingNanos);
     }

@@ -337,7 +337,7 @@ public final class TestSite {
         log.entries
                 .subList(Math.min(log.entries.size(), log.commitIndex + survivingEntryCount), log.entries.size())
                 .clear();
-        assertThat(leader.context.getAdmission().getPendingBytes()).isZero();
+        assertThat(leader.context.getResourceLimits().getPendingBytes()).isZero();
     }
 
     private void electLeader() {

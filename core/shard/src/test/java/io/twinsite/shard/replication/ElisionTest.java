@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
-import io.twinsite.partition.shard.AdmissionControl;
+import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +62,7 @@ class ElisionTest {
         for (int index = 0; index < 10_000; index++) {
             String body = pair.random.longs(60).mapToObj(Long::toHexString).collect(Collectors.joining());
             pair.east.writeDocument("pallet-" + index % 100, body);
-            if (index % AdmissionControl.MAX_ACTIVE_REQUESTS_PER_PARTITION == 0) {
+            if (index % ResourceLimits.MAX_ACTIVE_REQUESTS_PER_PARTITION == 0) {
                 pair.advanceTime(Duration.ofMillis(500));
             }
         }

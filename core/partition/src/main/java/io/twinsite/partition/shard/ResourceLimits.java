@@ -7,7 +7,7 @@ import io.twinsite.storage.ShardStorage;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks a shard's memory use, and refuses local requests beyond their limits. A check returns null to admit. */
-public final class AdmissionControl {
+public final class ResourceLimits {
     /** Bounds the time for which pipelined reads of large documents occupy the shard. */
     private static final long MAX_READ_BYTES_PER_TICK = 32 << 20;
 
@@ -29,7 +29,7 @@ public final class AdmissionControl {
     private int activeRequestCount;
     private int deferredReplyCount;
 
-    AdmissionControl(StoreSettings settings, ShardStorage storage) {
+    ResourceLimits(StoreSettings settings, ShardStorage storage) {
         this.settings = settings;
         this.storage = storage;
     }
