@@ -33,7 +33,7 @@ import io.twinsite.server.upgrade.VersionNegotiator;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.ShardEnvironment;
 import io.twinsite.shard.ShardSettings;
-import io.twinsite.shard.ShardTransport;
+import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.SpaceLevel;

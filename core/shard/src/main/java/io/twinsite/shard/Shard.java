@@ -30,6 +30,10 @@ import io.twinsite.shard.handover.HandoverLeases;
 import io.twinsite.shard.handover.ReplyForwarder;
 import io.twinsite.shard.handover.ShardActivity;
 import io.twinsite.shard.health.NodeHealth;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.PeerShards;
+import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.repair.RangeRepairer;
 import io.twinsite.shard.repair.RecordRepairer;
 import io.twinsite.shard.replication.PartitionChangeSource;
@@ -99,7 +103,8 @@ public final class Shard implements AutoCloseable {
         announcer = new LeaderAnnouncer(
                 settings.self(), clock, peerShards, environment.leaders(), environment.clusterVersion());
         siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
-        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, peerShards, environment);
+        clockExchange = new ClockExchange(
+                settings.self(), siteClock, announcer, peerShards, environment.clock(), environment.clusterVersion());
         storeContext = new ShardContext(
                 site,
                 clock,
@@ -128,6 +133,7 @@ public final class Shard implements AutoCloseable {
         replyForwarder = new ReplyForwarder(settings.self(), storeContext, peerShards);
         handoverLeases = new HandoverLeases(
                 settings.self(),
+                TICK_INTERVAL_MILLIS,
                 storeContext,
                 peerShards,
                 environment.leaders().getRetainedNodes(),
@@ -151,7 +157,8 @@ public final class Shard implements AutoCloseable {
         requestExecutor =
                 new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor());
         admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count());
-        recordRepairer = new RecordRepairer(settings.self(), environment, peerShards, raft);
+        recordRepairer =
+                new RecordRepairer(settings.self(), environment.clock(), environment.leaders(), peerShards, raft);
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */

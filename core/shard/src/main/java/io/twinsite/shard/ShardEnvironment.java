@@ -5,6 +5,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.shard.health.NodeHealth;
+import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.wal.WriteAheadLog;

@@ -3,6 +3,7 @@ package io.twinsite.shard;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.shard.peer.NodeId;
 
 /**
  * The settings that all shards of one node share.

@@ -17,6 +17,8 @@ import io.twinsite.raft.Membership;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.health.NodeHealth;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryDisk;

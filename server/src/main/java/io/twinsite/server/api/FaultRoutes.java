@@ -11,7 +11,7 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -6,7 +6,7 @@ import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

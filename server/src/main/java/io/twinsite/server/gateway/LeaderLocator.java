@@ -3,7 +3,7 @@ package io.twinsite.server.gateway;
 import io.twinsite.model.Site;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

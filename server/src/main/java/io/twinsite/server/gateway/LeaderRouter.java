@@ -6,7 +6,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.routing.LeaderDirectory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.twinsite.server.membership;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.ReplicaReport;
 import java.time.Duration;
 import java.util.Collections;

@@ -4,7 +4,7 @@ import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PossibleHolders;
 import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;

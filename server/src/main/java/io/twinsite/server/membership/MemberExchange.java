@@ -5,7 +5,7 @@ import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -3,7 +3,7 @@ package io.twinsite.server.membership;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;

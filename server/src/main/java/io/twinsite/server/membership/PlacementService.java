@@ -2,7 +2,7 @@ package io.twinsite.server.membership;
 
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.PlacementCoordinator.Plan;
 import io.twinsite.shard.placement.PlacementCoordinator.SiteMember;

@@ -13,7 +13,7 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.RecoveryPlanner;
 import io.twinsite.shard.placement.SiteReplicas;

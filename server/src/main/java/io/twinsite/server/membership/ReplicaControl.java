@@ -7,7 +7,7 @@ import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.shard.ShardGroup;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.ReplicaReport;
 import io.twinsite.shard.placement.SiteReplicas;

@@ -8,7 +8,7 @@ import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.shard.ShardGroup;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.routing.LeaderDirectory;
 import org.jspecify.annotations.Nullable;
 

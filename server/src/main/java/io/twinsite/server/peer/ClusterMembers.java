@@ -3,7 +3,7 @@ package io.twinsite.server.peer;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeName;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -6,7 +6,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.ShardId;
 import io.twinsite.protocol.kv.ScramKeys;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;

@@ -7,7 +7,7 @@ import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.twinsite.server.peer;
 
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
 
 /** Receives a channel's events on the channel's event loop. */
 public interface PeerListener {

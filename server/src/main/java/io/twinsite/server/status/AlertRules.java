@@ -2,7 +2,7 @@ package io.twinsite.server.status;
 
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.Alert.Cause;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.LostDocumentJson;
 import io.twinsite.protocol.http.NodeIntegrity;
 import io.twinsite.protocol.http.ScrubStatus;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

@@ -5,7 +5,7 @@ import io.twinsite.protocol.http.LostDocumentJson;
 import io.twinsite.protocol.http.NodeIntegrity;
 import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.server.node.NodeStorage;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.repair.RepairStatus.LostDocument;
 import io.twinsite.storage.ScrubProgress;
 import java.util.Base64;

@@ -1,8 +1,8 @@
 package io.twinsite.server.status;
 
 import io.twinsite.protocol.http.Alert;
-import io.twinsite.shard.NodeId;
 import io.twinsite.shard.health.HealthStatus;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

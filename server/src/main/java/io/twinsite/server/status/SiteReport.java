@@ -10,7 +10,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import io.twinsite.server.status.ShardReport.BlockedGroup;
 import io.twinsite.server.status.ShardReport.LedPartition;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.repair.RepairStatus;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.twinsite.model.Site;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collection;

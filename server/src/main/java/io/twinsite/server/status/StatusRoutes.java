@@ -20,7 +20,7 @@ import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
-import io.twinsite.shard.handover.Readiness;
+import io.twinsite.shard.Readiness;
 import io.twinsite.shard.routing.LeaderDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

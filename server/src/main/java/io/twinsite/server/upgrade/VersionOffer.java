@@ -1,7 +1,7 @@
 package io.twinsite.server.upgrade;
 
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

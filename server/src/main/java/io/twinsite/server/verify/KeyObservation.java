@@ -6,7 +6,7 @@ import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.verify.ReplicaAccess.KeySample;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;

@@ -12,7 +12,7 @@ import io.twinsite.server.verify.ReplicaAccess.KeySample;
 import io.twinsite.server.verify.ReplicaAccess.KeySamples;
 import io.twinsite.server.verify.ReplicaAccess.RangeDigest;
 import io.twinsite.server.verify.ReplicaAccess.RangeQuery;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.twinsite.server.verify;
 
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 
 /** Runs the {@link ReplicaScanner} of any node. */

@@ -2,7 +2,7 @@ package io.twinsite.server.verify;
 
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.LostRecord;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

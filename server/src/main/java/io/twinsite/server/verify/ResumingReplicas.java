@@ -4,7 +4,7 @@ import io.twinsite.model.Key;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.peer.RpcException;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.status.ShardReport;
 import io.twinsite.server.status.SiteReport;
 import io.twinsite.server.status.StatusCollector;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
 import io.twinsite.server.peer.RpcException;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;

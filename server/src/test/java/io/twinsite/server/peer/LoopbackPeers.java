@@ -8,7 +8,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeName;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;

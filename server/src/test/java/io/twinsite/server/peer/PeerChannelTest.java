@@ -3,8 +3,8 @@ package io.twinsite.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;

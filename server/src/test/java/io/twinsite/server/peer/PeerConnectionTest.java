@@ -9,8 +9,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
 import org.junit.jupiter.api.Test;
 
 final class PeerConnectionTest implements PeerListener {

@@ -3,7 +3,7 @@ package io.twinsite.server.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -15,7 +15,7 @@ import io.twinsite.model.VersionVector;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.verify.ReplicaAccess.KeySample;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;

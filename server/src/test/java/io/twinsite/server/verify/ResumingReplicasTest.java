@@ -19,7 +19,7 @@ import io.twinsite.server.peer.RpcException;
 import io.twinsite.server.verify.ReplicaAccess.KeyQuery;
 import io.twinsite.server.verify.ReplicaAccess.KeySample;
 import io.twinsite.server.verify.ReplicaAccess.RangeQuery;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.List;

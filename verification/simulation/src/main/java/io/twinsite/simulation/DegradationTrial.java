@@ -1,8 +1,8 @@
 package io.twinsite.simulation;
 
-import io.twinsite.shard.NodeId;
 import io.twinsite.shard.health.HealthReason;
 import io.twinsite.shard.health.HealthStatus;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.simulation.check.Violation;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.SimulatedCluster;

@@ -21,7 +21,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.repair.RepairStatus;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;

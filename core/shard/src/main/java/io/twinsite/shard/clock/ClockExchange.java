@@ -4,10 +4,9 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
-import io.twinsite.shard.PeerShards;
-import io.twinsite.shard.ShardEnvironment;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.PeerShards;
 import io.twinsite.shard.routing.LeaderAnnouncer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,13 +36,14 @@ public final class ClockExchange {
             SiteClock siteClock,
             LeaderAnnouncer announcer,
             PeerShards peerShards,
-            ShardEnvironment environment) {
+            NodeClock clock,
+            ClusterVersion clusterVersion) {
         this.self = self;
         this.siteClock = siteClock;
         this.announcer = announcer;
-        this.clock = environment.clock();
+        this.clock = clock;
         this.peerShards = peerShards;
-        this.clusterVersion = environment.clusterVersion();
+        this.clusterVersion = clusterVersion;
         this.wallOffsetNanos = siteClock.getWallOffsetNanos();
         this.nextRepeatNanos = clock.getMonotonicNanos();
     }

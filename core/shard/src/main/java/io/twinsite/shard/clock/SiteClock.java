@@ -3,7 +3,7 @@ package io.twinsite.shard.clock;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.shard.SiteTime;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

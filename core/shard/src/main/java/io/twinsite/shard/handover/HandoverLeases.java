@@ -3,10 +3,9 @@ package io.twinsite.shard.handover;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.shard.ShardContext;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
-import io.twinsite.shard.PeerShards;
-import io.twinsite.shard.Shard;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.PeerShards;
 import io.twinsite.shard.routing.RetainedNodes;
 import java.util.BitSet;
 import java.util.List;
@@ -21,10 +20,12 @@ import java.util.function.BooleanSupplier;
  */
 public final class HandoverLeases {
     // Ticks are counted instead of time, so that a pause of the receiver expires no lease.
-    private static final int LEASE_TICKS = 2000 / Shard.TICK_INTERVAL_MILLIS;
-    private static final int RENEWAL_INTERVAL_TICKS = LEASE_TICKS / 8;
+    private static final int LEASE_MILLIS = 2000;
+    private static final int RENEWALS_PER_LEASE = 8;
 
     private final NodeId self;
+    private final int leaseTicks;
+    private final int renewalIntervalTicks;
     private final ShardContext context;
     private final PeerShards peerShards;
     private final RetainedNodes retainedNodes;
@@ -36,11 +37,14 @@ public final class HandoverLeases {
 
     public HandoverLeases(
             NodeId self,
+            int tickIntervalMillis,
             ShardContext context,
             PeerShards peerShards,
             RetainedNodes retainedNodes,
             BooleanSupplier hasUnansweredRequests) {
         this.self = self;
+        this.leaseTicks = LEASE_MILLIS / tickIntervalMillis;
+        this.renewalIntervalTicks = leaseTicks / RENEWALS_PER_LEASE;
         this.context = context;
         this.peerShards = peerShards;
         this.retainedNodes = retainedNodes;
@@ -78,7 +82,7 @@ public final class HandoverLeases {
     }
 
     public void tick() {
-        if (++tickCount % RENEWAL_INTERVAL_TICKS != 0) {
+        if (++tickCount % renewalIntervalTicks != 0) {
             return;
         }
         if (needsRenewal()) {
@@ -107,7 +111,7 @@ public final class HandoverLeases {
     }
 
     private void grantLease(int nodeNumber) {
-        if (expiryTicksByNode.put(nodeNumber, tickCount + LEASE_TICKS) == null) {
+        if (expiryTicksByNode.put(nodeNumber, tickCount + leaseTicks) == null) {
             retainedNodes.addLease(nodeNumber);
         }
     }

@@ -2,7 +2,7 @@ package io.twinsite.shard.health;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -58,7 +58,7 @@ public final class HealthMonitor {
         prober.setMembers(members);
     }
 
-    /** Handles a {@link io.twinsite.shard.FrameKind#HEALTH_PROBE} frame. */
+    /** Handles a {@link io.twinsite.shard.peer.FrameKind#HEALTH_PROBE} frame. */
     public void receiveFrame(NodeId sender, byte[] buffer, int length) {
         HealthProbe probe = HealthProbe.decode(buffer, length);
         if (probe.isReply()) {

@@ -3,12 +3,12 @@ package io.twinsite.shard.health;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A {@link io.twinsite.shard.FrameKind#HEALTH_PROBE} frame: a request or its immediate reply.
+ * A {@link io.twinsite.shard.peer.FrameKind#HEALTH_PROBE} frame: a request or its immediate reply.
  *
  * @param sentNanos the requester's monotonic time, which the reply repeats
  * @param latencies those of the frame's sender

@@ -1,6 +1,6 @@
 package io.twinsite.shard.health;
 
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package io.twinsite.shard.health;
 
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;

@@ -1,7 +1,7 @@
 package io.twinsite.shard.repair;
 
 import io.twinsite.partition.repair.RecordRepair;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;

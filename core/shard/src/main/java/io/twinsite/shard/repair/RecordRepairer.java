@@ -8,10 +8,9 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
-import io.twinsite.shard.PeerShards;
-import io.twinsite.shard.ShardEnvironment;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.PeerShards;
 import io.twinsite.shard.repair.RepairMessage.ContentReply;
 import io.twinsite.shard.repair.RepairMessage.ContentRequest;
 import io.twinsite.shard.repair.RepairMessage.MetadataReply;
@@ -46,7 +45,7 @@ public final class RecordRepairer {
     private static final int MAX_LISTED_DOCUMENTS = 100;
 
     private final NodeId self;
-    private final ShardEnvironment environment;
+    private final LeaderDirectory leaders;
     private final NodeClock clock;
     private final PeerShards peerShards;
     private final MultiRaft raft;
@@ -66,10 +65,11 @@ public final class RecordRepairer {
 
     private record RecordId(int partition, long position) {}
 
-    public RecordRepairer(NodeId self, ShardEnvironment environment, PeerShards peerShards, MultiRaft raft) {
+    public RecordRepairer(
+            NodeId self, NodeClock clock, LeaderDirectory leaders, PeerShards peerShards, MultiRaft raft) {
         this.self = self;
-        this.environment = environment;
-        this.clock = environment.clock();
+        this.leaders = leaders;
+        this.clock = clock;
         this.peerShards = peerShards;
         this.raft = raft;
     }
@@ -284,7 +284,7 @@ public final class RecordRepairer {
             }
         }
         Site otherSite = self.site().getPeer();
-        int remoteLeader = environment.leaders().getLeader(otherSite, partition);
+        int remoteLeader = leaders.getLeader(otherSite, partition);
         sources.add(new NodeId(otherSite, remoteLeader == LeaderDirectory.NO_LEADER ? 1 : remoteLeader));
         return sources;
     }

@@ -1,7 +1,7 @@
 package io.twinsite.shard.repair;
 
 import io.twinsite.model.Key;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

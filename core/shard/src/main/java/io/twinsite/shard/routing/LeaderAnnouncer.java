@@ -2,9 +2,9 @@ package io.twinsite.shard.routing;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
-import io.twinsite.shard.PeerShards;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.PeerShards;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -4,7 +4,7 @@ import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.raft.RecoveryEpochs;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;

@@ -2,7 +2,7 @@ package io.twinsite.shard.routing;
 
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,9 +1,9 @@
 package io.twinsite.shard.space;
 
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.FrameKind;
-import io.twinsite.shard.NodeId;
-import io.twinsite.shard.PeerShards;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.PeerShards;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

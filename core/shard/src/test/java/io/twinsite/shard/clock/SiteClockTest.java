@@ -5,7 +5,7 @@ import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

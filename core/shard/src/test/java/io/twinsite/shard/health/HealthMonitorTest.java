@@ -7,7 +7,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.memory.EventLoop;
 import java.time.Duration;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.util.Arrays;
 
 class PeerFuzzTest {

@@ -2,8 +2,8 @@ package io.twinsite.simulation.check;
 
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.raft.GroupStatus;
-import io.twinsite.shard.NodeId;
-import io.twinsite.shard.handover.Readiness;
+import io.twinsite.shard.Readiness;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.simulation.cluster.NodeProcess;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;

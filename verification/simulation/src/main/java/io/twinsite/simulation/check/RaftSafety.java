@@ -1,7 +1,7 @@
 package io.twinsite.simulation.check;
 
 import io.twinsite.partition.api.PartitionStatus;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import java.util.HashMap;

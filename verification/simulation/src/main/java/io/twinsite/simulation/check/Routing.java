@@ -2,7 +2,7 @@ package io.twinsite.simulation.check;
 
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;

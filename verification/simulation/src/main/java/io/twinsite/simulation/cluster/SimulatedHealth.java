@@ -2,10 +2,10 @@ package io.twinsite.simulation.cluster;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.NodeId;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.health.SyncMeter;
+import io.twinsite.shard.peer.NodeId;
 
 /** Drives a process's {@link HealthMonitor} and disk probe as the server does. */
 final class SimulatedHealth {

@@ -1,6 +1,6 @@
 package io.twinsite.simulation.cluster;
 
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.twinsite.simulation.cluster;
 
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;

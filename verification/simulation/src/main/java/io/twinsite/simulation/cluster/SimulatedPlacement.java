@@ -1,7 +1,7 @@
 package io.twinsite.simulation.cluster;
 
 import io.twinsite.model.NodeClock;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.PlacementCoordinator.SiteMember;
 import io.twinsite.shard.placement.PlacementOrder;

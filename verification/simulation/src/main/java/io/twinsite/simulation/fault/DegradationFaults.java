@@ -1,7 +1,7 @@
 package io.twinsite.simulation.fault;
 
 import io.twinsite.model.Site;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.simulation.cluster.NodeProcess;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;

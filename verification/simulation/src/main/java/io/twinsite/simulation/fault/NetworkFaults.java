@@ -1,6 +1,6 @@
 package io.twinsite.simulation.fault;
 
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNetwork;

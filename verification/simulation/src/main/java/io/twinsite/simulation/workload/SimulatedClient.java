@@ -5,7 +5,7 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.shard.NodeId;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.simulation.cluster.NodeProcess;
 import io.twinsite.simulation.cluster.Scheduler;

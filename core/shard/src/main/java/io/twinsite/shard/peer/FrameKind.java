@@ -1,4 +1,4 @@
-package io.twinsite.shard;
+package io.twinsite.shard.peer;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;

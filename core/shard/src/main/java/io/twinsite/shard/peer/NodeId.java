@@ -1,4 +1,4 @@
-package io.twinsite.shard;
+package io.twinsite.shard.peer;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;

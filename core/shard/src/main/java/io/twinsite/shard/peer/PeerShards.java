@@ -1,4 +1,4 @@
-package io.twinsite.shard;
+package io.twinsite.shard.peer;
 
 import io.twinsite.model.ShardId;
 import java.util.HashMap;
@@ -30,15 +30,15 @@ public final class PeerShards {
         transport.sendFrame(target, getShardIndex(target, partition), kind, frame, frame.length);
     }
 
-    int getShardIndex(NodeId node, int partition) {
+    public int getShardIndex(NodeId node, int partition) {
         return partition % getShardCount(node);
     }
 
-    void recordShardCount(NodeId node, int shardCount) {
+    public void recordShardCount(NodeId node, int shardCount) {
         shardCountsByNode.put(node, shardCount);
     }
 
-    int getShardCount(NodeId node) {
+    public int getShardCount(NodeId node) {
         return shardCountsByNode.getOrDefault(node, localShard.count());
     }
 }

@@ -1,4 +1,4 @@
-package io.twinsite.shard;
+package io.twinsite.shard.peer;
 
 /** Carries frames to a shard of another node. May drop, duplicate, delay or reorder whole frames. */
 @FunctionalInterface

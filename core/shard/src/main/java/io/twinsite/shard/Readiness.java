@@ -1,10 +1,9 @@
-package io.twinsite.shard.handover;
+package io.twinsite.shard;
 
 import io.twinsite.partition.Partition;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.GroupStatus.Role;
-import io.twinsite.shard.Shard;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
