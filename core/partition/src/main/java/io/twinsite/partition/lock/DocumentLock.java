@@ -98,7 +98,7 @@ final class DocumentLock {
     BooleanSupplier watchQueuedEntries() {
         long endPosition = lockRecord.tailPosition;
         return () ->
-                lockRecord.headPosition >= endPosition || services.damageGuard().isMetadataBeyondRepair(key);
+                lockRecord.headPosition >= endPosition || services.damageCheck().isMetadataBeyondRepair(key);
     }
 
     /** Continues what the previous leader left: the lock's expiry, or the drain. */
@@ -222,7 +222,7 @@ final class DocumentLock {
                     || !loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
                 return true;
             }
-            services.damageGuard().requireDrainable(key);
+            services.damageCheck().requireDrainable(key);
             if (!services.winners().hasCapacityFor(key) || !holderContent.tryLoadContent(loads)) {
                 return true;
             }
@@ -299,7 +299,7 @@ final class DocumentLock {
             try {
                 return services.localWriter().applyWrite(write, arrivalTimestamp);
             } catch (DamagedDocumentException _) {
-                return services.damageGuard().createFailure(key);
+                return services.damageCheck().createFailure(key);
             }
         }
         long timestamp = cap == null
@@ -341,7 +341,7 @@ final class DocumentLock {
         try {
             content = state.getBodyDecoder().decodeContent(state.getContent(key));
         } catch (DamagedDocumentException _) {
-            return services.damageGuard().createFailure(key);
+            return services.damageCheck().createFailure(key);
         }
         lockRecord.token = createToken();
         lockRecord.expiryNanos = clock.logReading() + TimeUnit.MILLISECONDS.toNanos(durationMillis);

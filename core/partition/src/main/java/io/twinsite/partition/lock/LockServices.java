@@ -7,7 +7,6 @@ import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.partition.repair.DamageGuard;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +20,6 @@ public record LockServices(
         PartitionClock partitionClock,
         DocumentWriter documents,
         LocalWriter localWriter,
-        DamageGuard damageGuard,
+        DamageCheck damageCheck,
         WinnerStore winners,
         Consumer<Mutation> mutationResolver) {}

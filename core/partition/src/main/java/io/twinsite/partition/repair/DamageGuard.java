@@ -15,6 +15,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.lock.DamageCheck;
 import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
@@ -33,7 +34,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a leader's work on a damaged document waiting for its repair, while other documents are served. */
-public final class DamageGuard {
+public final class DamageGuard implements DamageCheck {
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
     private final LeaderState state;
@@ -107,7 +108,7 @@ public final class DamageGuard {
         }
     }
 
-    /** Returns the answer to a request that cannot wait for the repair of {@code key}. */
+    @Override
     public Response.Failure createFailure(Key key) {
         records.nameKey(key);
         return isLost(key)
@@ -120,7 +121,7 @@ public final class DamageGuard {
         return lostDocuments.isLost(ScanOrder.getPosition(key));
     }
 
-    /** Returns whether only a put, a delete or a rebuild can give {@code key} metadata again. */
+    @Override
     public boolean isMetadataBeyondRepair(Key key) {
         return lostDocuments.isBeyondRepair(ScanOrder.getPosition(key)) && isMetadataDamaged(key);
     }
@@ -137,10 +138,7 @@ public final class DamageGuard {
         }
     }
 
-    /**
-     * Throws {@link DamagedDocumentException} if the queue of {@code key} must wait for a repair. A lost body does not
-     * delay it, because a queued write may replace it.
-     */
+    @Override
     public void requireDrainable(Key key) {
         records.nameKey(key);
         if (merge.isRebuilding() && isMetadataBeyondRepair(key)) {

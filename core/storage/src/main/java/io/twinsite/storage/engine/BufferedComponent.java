@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import java.util.List;
 
 /** A part of a partition that keeps its changes in memory until a flush. */

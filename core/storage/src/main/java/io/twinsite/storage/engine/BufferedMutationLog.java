@@ -6,6 +6,7 @@ import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.keyvalue.KeyValueStore;

@@ -9,6 +9,7 @@ import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RangeRepair;
 import io.twinsite.storage.SnapshotExport;
 import io.twinsite.storage.SnapshotImport;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RangeCopy;
 import io.twinsite.storage.RangeRepair;
 import io.twinsite.storage.TableRecord;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyRangeSet;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader.Cursor;

@@ -2,9 +2,11 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StagedSnapshot;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.SnapshotFiles;
 import java.util.ArrayList;

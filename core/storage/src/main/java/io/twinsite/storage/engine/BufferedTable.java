@@ -3,6 +3,7 @@ package io.twinsite.storage.engine;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.storage.TableRecord;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package io.twinsite.storage.engine;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;

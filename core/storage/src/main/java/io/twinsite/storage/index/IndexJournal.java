@@ -1,7 +1,7 @@
 package io.twinsite.storage.index;
 
 import io.twinsite.storage.DamagedPartitionException;
-import io.twinsite.storage.engine.FrozenChanges;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.keyvalue.KeyValueStore;

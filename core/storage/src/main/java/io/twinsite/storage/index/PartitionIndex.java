@@ -6,7 +6,7 @@ import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.BufferedComponent;
-import io.twinsite.storage.engine.FrozenChanges;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.SegmentTable;

@@ -1,6 +1,6 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.engine.ReadScope;
+import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.segment.Location;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.PageBuilder;
-import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexView;
 import io.twinsite.storage.segment.SegmentTable;

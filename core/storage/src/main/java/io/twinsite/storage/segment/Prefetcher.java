@@ -1,6 +1,6 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.storage.engine.ReadScope;
+import io.twinsite.storage.ReadScope;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.twinsite.storage.segment;
 
 import io.twinsite.model.ByteWriter;
-import io.twinsite.storage.engine.FrozenChanges;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;

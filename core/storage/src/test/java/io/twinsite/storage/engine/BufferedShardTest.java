@@ -7,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryKeyValueStore;

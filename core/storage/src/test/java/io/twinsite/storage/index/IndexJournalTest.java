@@ -3,7 +3,7 @@ package io.twinsite.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.storage.ScanOrder;
-import io.twinsite.storage.engine.FrozenChanges;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;

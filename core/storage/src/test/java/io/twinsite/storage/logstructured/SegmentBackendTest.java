@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.model.Key;
+import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScrubTracker;
-import io.twinsite.storage.engine.FrozenChanges;
-import io.twinsite.storage.engine.ReadScope;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.index.PartitionIndex;
+import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
 import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.Segment;

@@ -1,6 +1,5 @@
-package io.twinsite.storage.engine;
+package io.twinsite.storage;
 
-import io.twinsite.storage.NotResidentException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -64,7 +63,7 @@ public final class ReadScope {
         return load;
     }
 
-    <T> T runRead(boolean isReadNonBlocking, Supplier<T> read) {
+    public <T> T runRead(boolean isReadNonBlocking, Supplier<T> read) {
         boolean wasNonBlocking = isNonBlocking;
         isNonBlocking = isReadNonBlocking;
         try {
@@ -75,11 +74,11 @@ public final class ReadScope {
     }
 
     /** Runs {@code onExpiry} once {@code load} has been complete for {@link #LOAD_RETENTION}. */
-    void trackLoad(CompletableFuture<?> load, Runnable onExpiry) {
+    public void trackLoad(CompletableFuture<?> load, Runnable onExpiry) {
         runningLoads.add(new RunningLoad(load, onExpiry));
     }
 
-    void expireLoads(long nowNanos) {
+    public void expireLoads(long nowNanos) {
         runningLoads.removeIf(running -> running.load().isDone()
                 && completedLoads.add(new CompletedLoad(nowNanos + LOAD_RETENTION.toNanos(), running.onExpiry())));
         while (!completedLoads.isEmpty() && nowNanos - completedLoads.getFirst().expiryNanos() >= 0) {

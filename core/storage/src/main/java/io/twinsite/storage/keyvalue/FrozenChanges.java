@@ -1,6 +1,5 @@
-package io.twinsite.storage.engine;
+package io.twinsite.storage.keyvalue;
 
-import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.util.function.Consumer;
 
 /**
