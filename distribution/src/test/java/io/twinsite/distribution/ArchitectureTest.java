@@ -4,19 +4,22 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.twinsite.distribution.cycle.CycleParent;
+import io.twinsite.distribution.cycle.child.CycleChild;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Enforces the module dependency table, and that the modules which the simulator runs are deterministic. */
+/** Enforces the module dependency table, acyclic packages, and that the simulated modules are deterministic. */
 class ArchitectureTest {
     private static final String DETERMINISTIC_MODULES = "model scheduler raft partition replicator shard";
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile("""
@@ -27,6 +30,8 @@ class ArchitectureTest {
             | java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors)\\..*
             | (java\\.net|java\\.nio\\.file|java\\.nio\\.channels|java\\.security\\.SecureRandom|io\\.netty|org\\.rocksdb)\\..*
             """, Pattern.COMMENTS);
+    private static final ArchRule PACKAGE_CYCLE_RULE =
+            slices().matching("io.twinsite.(**)").should().beFreeOfCycles();
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.twinsite");
@@ -53,6 +58,18 @@ class ArchitectureTest {
     @Test
     void coreModulesUseNoClockThreadRandomnessOrIo() {
         createDeterminismRule(DETERMINISTIC_MODULES).check(CLASSES);
+    }
+
+    @Test
+    void packagesAreFreeOfCycles() {
+        PACKAGE_CYCLE_RULE.check(CLASSES);
+    }
+
+    @Test
+    void cycleRuleDetectsCycleBetweenPackageAndSubpackage() {
+        var cyclicClasses = new ClassFileImporter().importClasses(CycleParent.class, CycleChild.class);
+
+        assertThat(PACKAGE_CYCLE_RULE.evaluate(cyclicClasses).hasViolation()).isTrue();
     }
 
     @Test
