@@ -133,8 +133,7 @@ public final class Partition implements StateMachine {
 
     /** Returns whether the partition started empty, and refuses requests until it has the other site's documents. */
     public boolean isAwaitingPeer() {
-        return FirstHandshake.isAwaited(state.getHeader(), log)
-                || FirstHandshake.isAwaitingCopy(state.getHeader()::getValue);
+        return FirstHandshake.isAwaited(state.getHeader(), log) || FirstHandshake.isAwaitingCopy(state.getHeader());
     }
 
     /** Returns this leader's count of documents and tombstones that are dated in the future, or null if it is unknown. */

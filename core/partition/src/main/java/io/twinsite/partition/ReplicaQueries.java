@@ -14,7 +14,6 @@ import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.api.PurgedRange;
-import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.conflict.ConflictFeedReader;
@@ -159,7 +158,7 @@ final class ReplicaQueries implements PartitionQueries {
                 header.getValue(HeaderField.CHECKPOINT),
                 header.getValue(HeaderField.CHANGE_SEQUENCE),
                 header.getValue(HeaderField.MISSING_BODY_COUNT),
-                RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE)));
+                header.getValue(HeaderField.RECOVERY_STATE));
     }
 
     private FeedId getFeedId() {

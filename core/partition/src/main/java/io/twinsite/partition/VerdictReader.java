@@ -5,7 +5,6 @@ import io.twinsite.model.Key;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.PartitionQueries;
-import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.conflict.ConflictReader;
 import io.twinsite.partition.conflict.VerdictFloors;
@@ -58,8 +57,7 @@ final class VerdictReader {
 
     private boolean isVerdictErased(Key key, Version version) {
         // The floors are final only when the merge has ended.
-        boolean isRecovering = RecoveryState.fromCode(header.getValue(HeaderField.RECOVERY_STATE))
-                .hasLostHistory();
+        boolean isRecovering = header.getValue(HeaderField.RECOVERY_STATE).hasLostHistory();
         return (isRecovering || VerdictFloors.isBelowFloor(state, key, version))
                 && !getMetadata(key).version().equals(version);
     }

@@ -12,8 +12,8 @@ import java.util.List;
 public record ConflictReconciler(AppliedState state) {
     /** Resets the counts, and returns the walks that must follow in order. */
     public List<TableWalk> startWalks() {
-        state.getHeader().setValue(HeaderField.CONFLICT_COUNT, 0);
-        state.getHeader().setValue(HeaderField.LOCAL_CONFLICT_COUNT, 0);
+        state.getHeader().resetCounter(HeaderField.CONFLICT_COUNT);
+        state.getHeader().resetCounter(HeaderField.LOCAL_CONFLICT_COUNT);
         return List.of(
                 new TableWalk(state.getTable(Table.CONFLICTS_BY_TIME), this::deleteIfDangling),
                 new TableWalk(

@@ -53,7 +53,7 @@ public final class ConflictWriter {
     /** Adds a record whose ID the log does not hold yet. From cluster version 2, adds its winner's content too. */
     public void addRecord(ConflictRecord conflict) {
         byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
-        long sequence = state.addValue(HeaderField.CONFLICTS_LOST, 1);
+        long sequence = state.incrementSequence(HeaderField.CONFLICTS_LOST);
         var stored = winners.isEnabled()
                 ? addReferences(id, conflict, sequence)
                 : new StoredConflict(conflict, ConflictReferences.NONE);

@@ -87,7 +87,7 @@ public final class VerdictFloors {
         return encodedFloor != null && !version.isNewerThan(Version.readFrom(new ByteReader(encodedFloor)));
     }
 
-    private static HeaderField getField(ShardContext context, Site origin) {
+    private static HeaderField.Timestamp getField(ShardContext context, Site origin) {
         return origin == context.getSite() ? HeaderField.LOCAL_VERDICT_FLOOR : HeaderField.INBOUND_VERDICT_FLOOR;
     }
 

@@ -101,7 +101,7 @@ public final class DocumentWriter {
             Key key, DocumentMetadata current, Version version, @Nullable Content content, Attributes localAttributes) {
         var document =
                 createDocument(key, current, version, current.vector().withVersion(version), content, localAttributes);
-        long sequence = state.addValue(HeaderField.LAST_SEQUENCE, 1);
+        long sequence = state.incrementSequence(HeaderField.LAST_SEQUENCE);
         state.addEffect(
                 new Effect.LocalWrite(document, sequence, state.getClock().stampMutation()));
         return document.metadata();
@@ -116,7 +116,7 @@ public final class DocumentWriter {
 
     /** Changes the local attributes and the CAS, and nothing that is replicated (rule 6). */
     DocumentMetadata writeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
-        long changeSequence = state.addValue(HeaderField.CHANGE_SEQUENCE, 1);
+        long changeSequence = state.incrementSequence(HeaderField.CHANGE_SEQUENCE);
         var metadata =
                 new DocumentMetadata(current.version(), current.vector(), false, cas, changeSequence, localAttributes);
         state.addEffect(new Effect.PutMetadata(key, metadata, true));
@@ -178,7 +178,7 @@ public final class DocumentWriter {
                 vector,
                 isDelete,
                 getNextCas(current, version.timestamp()),
-                state.addValue(HeaderField.CHANGE_SEQUENCE, 1),
+                state.incrementSequence(HeaderField.CHANGE_SEQUENCE),
                 localAttributes);
         return new Document(key, metadata, content == null ? Content.EMPTY : content);
     }
@@ -192,7 +192,7 @@ public final class DocumentWriter {
         return state.getCommitted().getStorage().getDocuments();
     }
 
-    private static HeaderField getCountField(boolean isDeleted) {
+    private static HeaderField.Counter getCountField(boolean isDeleted) {
         return isDeleted ? HeaderField.TOMBSTONE_COUNT : HeaderField.DOCUMENT_COUNT;
     }
 }

@@ -19,8 +19,8 @@ public record QueueReconciler(AppliedState state) {
 
     /** Resets the counts, and returns the walks that must follow in order. */
     public List<TableWalk> startWalks() {
-        state.getHeader().setValue(HeaderField.LOCK_COUNT, 0);
-        state.getHeader().setValue(HeaderField.DEFERRED_COUNT, 0);
+        state.getHeader().resetCounter(HeaderField.LOCK_COUNT);
+        state.getHeader().resetCounter(HeaderField.DEFERRED_COUNT);
         return List.of(
                 new TableWalk(state.getTable(Table.QUEUES), this::includeInLockRecord),
                 new TableWalk(state.getTable(Table.LOCKS), this::recountQueue));

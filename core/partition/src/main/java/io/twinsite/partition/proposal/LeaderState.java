@@ -143,7 +143,7 @@ public final class LeaderState {
 
     /** Appends an entry that is not a client's write to the outbound stream. */
     public void appendMutation(Mutation.Kind kind, Key key, Version version, VersionVector vector, Content content) {
-        long sequence = addValue(HeaderField.LAST_SEQUENCE, 1);
+        long sequence = incrementSequence(HeaderField.LAST_SEQUENCE);
         addEffect(new Effect.AppendMutation(
                 new Mutation(sequence, kind, key, version, vector, content, clock.stampMutation())));
     }
@@ -155,35 +155,58 @@ public final class LeaderState {
         overlay.addEffect(effect);
     }
 
-    public long getValue(HeaderField field) {
+    public long getValue(HeaderField.Numeric field) {
         return header.getValue(field);
     }
 
-    public void setValue(HeaderField field, long value) {
+    public boolean getValue(HeaderField.Flag field) {
+        return header.getValue(field);
+    }
+
+    public <E extends Enum<E>> E getValue(HeaderField.Enumerated<E> field) {
+        return header.getValue(field);
+    }
+
+    public void setValue(HeaderField.Assignable field, long value) {
+        getOrOpenEntry();
+        header.setValue(field, value);
+    }
+
+    public void setValue(HeaderField.Flag field, boolean value) {
+        getOrOpenEntry();
+        header.setValue(field, value);
+    }
+
+    public <E extends Enum<E>> void setValue(HeaderField.Enumerated<E> field, E value) {
         getOrOpenEntry();
         header.setValue(field, value);
     }
 
     /** Changes a field without causing an entry; the next entry carries the change. */
-    public void setValueLazily(HeaderField field, long value) {
+    public void setValueLazily(HeaderField.Assignable field, long value) {
         header.setValue(field, value);
     }
 
     /** Causes an entry if {@code field} has a lazy change that none has carried yet. */
-    public void logValue(HeaderField field) {
+    public void logValue(HeaderField.Assignable field) {
         if (header.getValue(field) != proposedHeader.getValue(field)) {
             getOrOpenEntry();
         }
     }
 
-    /** Adds {@code delta} to a field and returns the sum. */
-    public long addValue(HeaderField field, long delta) {
-        long sum = header.getValue(field) + delta;
-        setValue(field, sum);
-        return sum;
+    public void addValue(HeaderField.Counter field, long delta) {
+        getOrOpenEntry();
+        header.addValue(field, delta);
     }
 
-    public void raiseValue(HeaderField field, long minimum) {
+    /** Adds 1 to {@code field} and returns the new sequence. */
+    public long incrementSequence(HeaderField.Sequence field) {
+        long sequence = header.getValue(field) + 1;
+        setValue(field, sequence);
+        return sequence;
+    }
+
+    public void raiseValue(HeaderField.Assignable field, long minimum) {
         if (minimum > header.getValue(field)) {
             setValue(field, minimum);
         }

@@ -69,7 +69,7 @@ public final class ClockHistory {
         }
     }
 
-    private void sendReturnId(int step, HeaderField field) {
+    private void sendReturnId(int step, HeaderField.Identifier field) {
         if (state.getValue(field) != NO_RETURN) {
             MergeControl.appendStep(state, step, state.getValue(field));
         }

@@ -10,6 +10,7 @@ import io.twinsite.partition.conflict.VerdictFloors;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.MergeStep;
 
 /** Combines a document from the other site's scan with the local one. */
 public final class DocumentMerger {

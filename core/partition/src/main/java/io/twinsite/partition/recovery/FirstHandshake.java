@@ -9,7 +9,6 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.raft.ReplicatedLog;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +51,18 @@ public final class FirstHandshake {
     }
 
     /** Returns whether {@code header} is that of a partition which is being rebuilt because it started empty. */
-    public static boolean isAwaitingCopy(ToLongFunction<HeaderField> header) {
-        return header.applyAsLong(HeaderField.RECOVERY_STATE) == RecoveryState.REBUILDING.getCode()
-                && StreamIdentity.hasStartedEmpty(header.applyAsLong(HeaderField.OUTBOUND_STREAM_ID));
+    public static boolean isAwaitingCopy(PartitionHeader header) {
+        return isAwaitingCopy(
+                header.getValue(HeaderField.RECOVERY_STATE), header.getValue(HeaderField.OUTBOUND_STREAM_ID));
+    }
+
+    static boolean isAwaitingCopy(LeaderState state) {
+        return isAwaitingCopy(
+                state.getValue(HeaderField.RECOVERY_STATE), state.getValue(HeaderField.OUTBOUND_STREAM_ID));
+    }
+
+    private static boolean isAwaitingCopy(RecoveryState recoveryState, long outboundStreamId) {
+        return recoveryState == RecoveryState.REBUILDING && StreamIdentity.hasStartedEmpty(outboundStreamId);
     }
 
     /** Signals that this side's checkpoint was compared with the other site's log. */
@@ -97,8 +105,7 @@ public final class FirstHandshake {
     // An earlier release reports no sequence, but its offer reveals every write that it has trimmed.
     private boolean isAwaitingStream(StreamPosition position) {
         return isAwaited(state)
-                && !RecoveryState.fromCode(state.getValue(HeaderField.RECOVERY_STATE))
-                        .hasLostHistory()
+                && !state.getValue(HeaderField.RECOVERY_STATE).hasLostHistory()
                 && position.hasReverseSequence()
                 && state.getValue(HeaderField.CHECKPOINT) < position.reverseSequence();
     }

@@ -14,6 +14,8 @@ import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.MergeStep;
+import io.twinsite.partition.state.PeerStreamState;
 import io.twinsite.scheduler.WorkQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -67,7 +69,7 @@ public final class MergeCoordinator {
         requestMerge(
                 knownStreamId,
                 isEmpty || merge.isRebuilding() ? RecoveryState.REBUILDING : RecoveryState.RECOVERING,
-                isEmpty || FirstHandshake.isAwaitingCopy(state::getValue));
+                isEmpty || FirstHandshake.isAwaitingCopy(state));
     }
 
     /** Makes the partition a copy of the other site's. Returns false, and does nothing, during another kind of merge. */
@@ -80,7 +82,7 @@ public final class MergeCoordinator {
 
     /** Turns the rebuild of a partition that started empty into a merge, during which it can serve. */
     public void abandonFirstCopy() {
-        if (FirstHandshake.isAwaitingCopy(state::getValue)) {
+        if (FirstHandshake.isAwaitingCopy(state)) {
             requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.RECOVERING, false);
         }
     }
@@ -181,7 +183,7 @@ public final class MergeCoordinator {
         state.raiseValue(HeaderField.LOCAL_VERDICT_FLOOR, timestamp);
     }
 
-    private void setVersion2Value(HeaderField field, long value) {
+    private void setVersion2Value(HeaderField.Assignable field, long value) {
         state.setValue(field, state.getContext().getClusterVersion().isActive(ClusterVersion.V2) ? value : 0);
     }
 
@@ -192,7 +194,7 @@ public final class MergeCoordinator {
 
     // The request follows the deferred local writes, so the other side has them before a rebuild copies its documents.
     private void scheduleRequest() {
-        state.setValue(HeaderField.MERGE_REQUEST_PENDING, 1);
+        state.setValue(HeaderField.MERGE_REQUEST_PENDING, true);
         continueAfterDrain();
     }
 
@@ -211,7 +213,7 @@ public final class MergeCoordinator {
     // A write that waited behind a lock until the copy began would get no verdict. A rebuild grants no new lock.
     private boolean isRebuildBlockedByLocks() {
         return merge.isRebuilding()
-                && state.getValue(HeaderField.MERGE_REQUEST_PENDING) != 0
+                && state.getValue(HeaderField.MERGE_REQUEST_PENDING)
                 && state.getValue(HeaderField.LOCK_COUNT) + state.getValue(HeaderField.DEFERRED_COUNT) > 0;
     }
 
@@ -220,8 +222,8 @@ public final class MergeCoordinator {
             schedulePoll();
             return false;
         }
-        if (state.getValue(HeaderField.MERGE_REQUEST_PENDING) != 0) {
-            state.setValue(HeaderField.MERGE_REQUEST_PENDING, 0);
+        if (state.getValue(HeaderField.MERGE_REQUEST_PENDING)) {
+            state.setValue(HeaderField.MERGE_REQUEST_PENDING, false);
             boolean isMutual = merge.isPeerStreamReplaced();
             MergeControl.appendStep(state, isMutual ? MergeControl.MUTUAL_REQUEST : MergeControl.REQUEST);
         }
@@ -282,13 +284,13 @@ public final class MergeCoordinator {
                     }
                 });
         if (!hasMore) {
-            if (FirstHandshake.isAwaitingCopy(state::getValue)) {
+            if (FirstHandshake.isAwaitingCopy(state)) {
                 // A node that started empty may have learned the cluster version only after the merge began.
                 setVersion2Value(
                         HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
             }
             merge.setRecoveryState(RecoveryState.NONE);
-            state.setValue(HeaderField.PEER_STREAM_REPLACED, 0);
+            state.setValue(HeaderField.PEER_STREAM_STATE, PeerStreamState.UNCHANGED);
         }
         return hasMore;
     }

@@ -3,14 +3,11 @@ package io.twinsite.partition.recovery;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.MergeStep;
+import io.twinsite.partition.state.PeerStreamState;
 
 /** Reads and changes the replicated progress of a partition's full-state merge. */
 public final class MergeState {
-    /** The values of {@link HeaderField#PEER_STREAM_REPLACED} besides 0. */
-    private static final long PEER_REPLACED = 1;
-
-    private static final long ONLY_PEER_REPLACED = 2;
-
     private final LeaderState state;
 
     public MergeState(LeaderState state) {
@@ -49,38 +46,40 @@ public final class MergeState {
     /** Returns whether this side has not gone backward since its last complete merge. */
     boolean isIntactSide() {
         return hasRecoveryState(RecoveryState.ASSISTING)
-                || state.getValue(HeaderField.PEER_STREAM_REPLACED) == ONLY_PEER_REPLACED;
+                || state.getValue(HeaderField.PEER_STREAM_STATE) == PeerStreamState.ONLY_PEER_REPLACED;
     }
 
     boolean isPeerStreamReplaced() {
-        return state.getValue(HeaderField.PEER_STREAM_REPLACED) != 0;
+        return state.getValue(HeaderField.PEER_STREAM_STATE) != PeerStreamState.UNCHANGED;
     }
 
     void markPeerStreamReplaced(boolean isIntactSide) {
-        state.setValue(HeaderField.PEER_STREAM_REPLACED, isIntactSide ? ONLY_PEER_REPLACED : PEER_REPLACED);
+        state.setValue(
+                HeaderField.PEER_STREAM_STATE,
+                isIntactSide ? PeerStreamState.ONLY_PEER_REPLACED : PeerStreamState.PEER_REPLACED);
     }
 
     boolean hasRecoveryState(RecoveryState recoveryState) {
-        return state.getValue(HeaderField.RECOVERY_STATE) == recoveryState.getCode();
+        return state.getValue(HeaderField.RECOVERY_STATE) == recoveryState;
     }
 
     void setRecoveryState(RecoveryState recoveryState) {
-        state.setValue(HeaderField.RECOVERY_STATE, recoveryState.getCode());
+        state.setValue(HeaderField.RECOVERY_STATE, recoveryState);
     }
 
-    long getSendStep() {
+    MergeStep getSendStep() {
         return state.getValue(HeaderField.MERGE_SEND_STEP);
     }
 
-    void setSendStep(long step) {
+    void setSendStep(MergeStep step) {
         state.setValue(HeaderField.MERGE_SEND_STEP, step);
     }
 
-    long getReceiveStep() {
+    MergeStep getReceiveStep() {
         return state.getValue(HeaderField.MERGE_RECEIVE_STEP);
     }
 
-    void setReceiveStep(long step) {
+    void setReceiveStep(MergeStep step) {
         state.setValue(HeaderField.MERGE_RECEIVE_STEP, step);
     }
 }

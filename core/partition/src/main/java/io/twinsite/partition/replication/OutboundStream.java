@@ -50,7 +50,7 @@ public final class OutboundStream {
         this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
         this.controls = new StreamControls(
-                state.getValue(HeaderField.STREAM_PAUSED) != 0, state.getValue(HeaderField.BANDWIDTH_LIMIT));
+                state.getValue(HeaderField.STREAM_PAUSED), state.getValue(HeaderField.BANDWIDTH_LIMIT));
     }
 
     public StreamIdentity getIdentity() {
@@ -109,7 +109,7 @@ public final class OutboundStream {
     /** Stores the operator's settings in the replicated state, so that they survive failover and restart. */
     public void setControls(StreamControls newControls, CommitListener listener) {
         controls = newControls;
-        state.setValue(HeaderField.STREAM_PAUSED, newControls.paused() ? 1 : 0);
+        state.setValue(HeaderField.STREAM_PAUSED, newControls.paused());
         state.setValue(HeaderField.BANDWIDTH_LIMIT, newControls.siteBytesPerSecond());
         state.addCommitListener(listener);
     }

@@ -76,7 +76,7 @@ final class StateReconciliation implements LossAcceptance {
         steps.add(backlog::tryRemoveWritesWithoutSuccessor);
         steps.addAll(new QueueReconciler(state).startWalks());
         steps.addAll(new ConflictReconciler(state).startWalks());
-        state.getHeader().setValue(HeaderField.MISSING_BODY_COUNT, 0);
+        state.getHeader().resetCounter(HeaderField.MISSING_BODY_COUNT);
         steps.add(new TableWalk(
                 state.getTable(Table.MISSING_BODIES),
                 _ -> state.getHeader().addValue(HeaderField.MISSING_BODY_COUNT, 1)));

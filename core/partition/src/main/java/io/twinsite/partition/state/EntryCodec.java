@@ -76,7 +76,7 @@ public final class EntryCodec {
     }
 
     /** Returns how much {@code entry} adds to a field of the header. */
-    public static long readDifference(byte[] entry, HeaderField field) {
+    public static long readDifference(byte[] entry, HeaderField.Sequence field) {
         var difference = new PartitionHeader();
         var _ = readHeader(entry, difference);
         return difference.getValue(field) - new PartitionHeader().getValue(field);

@@ -1,26 +1,45 @@
 package io.twinsite.partition.state;
 
+import static io.twinsite.partition.state.HeaderField.FIELD_COUNT;
+
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 
 /** The values of all {@link HeaderField}s. A Raft entry carries only the differences that it causes. */
-@SuppressWarnings("EnumOrdinal") // HeaderField documents its order as part of the format.
 public final class PartitionHeader {
-    private static final int FIELD_COUNT = HeaderField.values().length;
-
     private final long[] values = new long[FIELD_COUNT];
 
-    public long getValue(HeaderField field) {
-        return values[field.ordinal()];
+    public long getValue(HeaderField.Numeric field) {
+        return values[field.index()];
     }
 
-    public void setValue(HeaderField field, long value) {
-        values[field.ordinal()] = value;
+    public boolean getValue(HeaderField.Flag field) {
+        return values[field.index()] != 0;
     }
 
-    public void addValue(HeaderField field, long delta) {
-        values[field.ordinal()] += delta;
+    public <E extends Enum<E>> E getValue(HeaderField.Enumerated<E> field) {
+        return field.decodeValue(values[field.index()]);
+    }
+
+    public void setValue(HeaderField.Assignable field, long value) {
+        values[field.index()] = value;
+    }
+
+    public void setValue(HeaderField.Flag field, boolean value) {
+        values[field.index()] = value ? 1 : 0;
+    }
+
+    public <E extends Enum<E>> void setValue(HeaderField.Enumerated<E> field, E value) {
+        values[field.index()] = field.encodeValue(value);
+    }
+
+    public void addValue(HeaderField.Counter field, long delta) {
+        values[field.index()] += delta;
+    }
+
+    public void resetCounter(HeaderField.Counter field) {
+        values[field.index()] = 0;
     }
 
     public void copyFrom(PartitionHeader source) {

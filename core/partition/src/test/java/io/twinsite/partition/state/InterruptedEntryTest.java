@@ -35,7 +35,7 @@ class InterruptedEntryTest {
         var newHeader = new PartitionHeader();
         newHeader.copyFrom(expectedHeader);
         newHeader.setValue(HeaderField.DISCARDED_SEQUENCE, mutation.sequence());
-        newHeader.setValue(HeaderField.DOCUMENT_COUNT, 0);
+        newHeader.resetCounter(HeaderField.DOCUMENT_COUNT);
         List<Effect> effects = List.of(new Effect.ReplaceMutation(mutation));
         var writer = new ByteWriter();
         EntryCodec.writeEntry(ClusterVersion.V2, expectedHeader, newHeader, effects, writer);

@@ -11,7 +11,9 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Release 0.1.0 neither logs nor stores the change sequences of the tombstones that it removes. */
@@ -20,9 +22,16 @@ class ReleasedFormatTest {
 
     private final TestSite site = new TestSite(Site.EAST);
 
+    static List<Arguments> listNonZeroFields() {
+        return List.of(
+                Arguments.of(HeaderField.PURGE_FLOOR, 40),
+                Arguments.of(HeaderField.COPY_START_CHANGE, 40),
+                Arguments.of(HeaderField.DOCUMENT_COUNT, 0));
+    }
+
     @ParameterizedTest
-    @CsvSource({"PURGE_FLOOR,40", "COPY_START_CHANGE,40", "DOCUMENT_COUNT,0"})
-    void assumesEveryChangeWasRemovedOnlyIfHeaderShowsPurgeOrRebuild(HeaderField field, long expectedSequence) {
+    @MethodSource("listNonZeroFields")
+    void assumesEveryChangeWasRemovedOnlyIfHeaderShowsPurgeOrRebuild(HeaderField.Numeric field, long expectedSequence) {
         var state = openReleasedState(field);
 
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(expectedSequence);
@@ -58,10 +67,13 @@ class ReleasedFormatTest {
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(7);
     }
 
-    private AppliedState openReleasedState(HeaderField nonZeroField) {
+    private AppliedState openReleasedState(HeaderField.Numeric nonZeroField) {
         var header = new PartitionHeader();
         header.setValue(HeaderField.CHANGE_SEQUENCE, CHANGE_SEQUENCE);
-        header.setValue(nonZeroField, 1);
+        switch (nonZeroField) {
+            case HeaderField.Counter counter -> header.addValue(counter, 1);
+            case HeaderField.Assignable field -> header.setValue(field, 1);
+        }
         var storage = site.getContext().getStorage().getPartition(0);
         storage.setHeaderEncoder(() -> encodeEntry(ClusterVersion.V1, header, List.of()));
         storage.markApplied(1);
