@@ -40,7 +40,14 @@ than the reserve, and flushes wait for space indefinitely.
 Two sites that both start below half the reserve exchange nothing. That is a margin, not physics: the lower half covers
 the writes that a node may hold unflushed, and a flush that finds no space cannot commit the trims that would free some.
 Deletes at one site restart both. With a link of one reserve per second, that test ended in such a flush in one of two
-runs; with an eighth of it, in none of 12.
+runs; with an eighth of it, in none of 12. That is not fixed. A site that has just risen above half the reserve takes more
+than the rest before its next measurements show that, and 7 of 12 seeds exhaust a disk.
+
+| Attempt | Result |
+|---|---|
+| Admit 1/256 of the reserve per measurement, while the quorum is full | No exhausted disk in that test, but in 2 of 8 seeds of another: the queued frames arrive at once when the site has just enough room |
+| The same below twice the reserve | None of 16 seeds exhausted a disk, but sites that are full of new documents then failed to drain in 1 of 9 runs |
+| Also share the reserve up to that level | 4 of 16 seeds still ended with the other site full of puts whose deletes follow |
 
 ## Refusals at the other site
 

@@ -42,7 +42,7 @@ final class Linearizability implements Invariant {
                     .toList();
             long commitIndex =
                     statuses.stream().mapToLong(GroupStatus::commitIndex).max().orElseThrow(() -> violation);
-            if (operation.request() instanceof Request.Get
+            if (!(operation.response() instanceof Response.Written)
                     || statuses.stream().anyMatch(status -> status.appliedIndex() >= commitIndex)) {
                 throw violation;
             }

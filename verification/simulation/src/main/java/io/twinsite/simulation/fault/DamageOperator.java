@@ -2,7 +2,6 @@ package io.twinsite.simulation.fault;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
-import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.RecoveryEpochs;
 import io.twinsite.shard.placement.PlacementOrder;
@@ -40,15 +39,16 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                 || replicas.stream().noneMatch(replica -> isBlockedBy(replica, BlockedCause.LOG_INCOMPLETE))) {
             return;
         }
-        // No fault here makes a second disk old. A recovery that would drop an applied entry must fail the run.
-        long appliedIndex = replicas.stream()
+        // No fault here makes a second disk old. A recovery that would drop an entry known to be committed must fail
+        // the run.
+        long commitIndex = replicas.stream()
                 .map(Replica::getRaftStatus)
-                .mapToLong(GroupStatus::appliedIndex)
+                .mapToLong(status -> Math.max(status.appliedIndex(), status.commitIndex()))
                 .max()
                 .orElseThrow();
         if (replicas.stream()
                 .anyMatch(replica -> replica.node().getId().number() == order.node()
-                        && replica.getRaftStatus().lastIndex() < appliedIndex)) {
+                        && replica.getRaftStatus().lastIndex() < commitIndex)) {
             return;
         }
         cluster.getScheduler().addCoverage("recovery.undecidable_commits", 1);
