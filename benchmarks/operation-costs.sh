@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the figures of docs/operation-costs.md on one empty cluster. Requires curl and jq.
+# Measures the figures of journal/operation-costs.md on one empty cluster. Requires curl and jq.
 #
 #   operation-costs.sh documents                        single operations through KV, HTTP and the command line
 #   operation-costs.sh large_bodies                     bodies of 100 KiB to 20 MiB

@@ -68,7 +68,7 @@ is an inference. The slower flushes are a suspect for the longest write at satur
 
 ## What remains
 
-The gain did not carry over to the one [full-size run](../docs/bench-scenarios.md#catch-up), whose p99 was ten times as
+The gain did not carry over to the one [full-size run](scenario-runs.md#catch-up), whose p99 was ten times as
 high. During that run the virtual CPUs waited 164 s in total for the host's, against less than 3 s in the `b0db06f` runs
 above, so it does not show whether the size or the host was the cause. `df24a37` was not run at full size. The two
 replays with writes stopped differ in the same way: the CPUs waited 180 s in the slower run and 15 s in the faster.

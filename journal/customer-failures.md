@@ -46,7 +46,7 @@ violated P1, P2, P3 or the convergence check.
 | `overload --duration 30s` | `80d2998` | 46,027 / 46,031 | 115,825 of 269,820 writes/s acknowledged; peak heap 1.3 GiB; drained in 0.3 s. Lag reached 36 s during the overload |
 | `faults --duration 120s`, TLS | `80d2998` | 16,933 / 17,653 | **Failed:** requests to some partitions timed out for 20 s after a fault, and 92 deferred writes missed P4 |
 
-All of them [passed later](../docs/bench-scenarios.md#results-at-full-size) with 12 vCPUs reserved for the nodes. Both the
+All of them [passed later](scenario-runs.md#results-at-full-size) with 12 vCPUs reserved for the nodes. Both the
 machine and the code had changed, so those runs do not show that the failures are gone from a starved machine.
 
 ## Faults on a starved machine

@@ -49,3 +49,12 @@ waits for the local sync, so no entry is applied before an earlier reset of the 
   every unanswered request.
 - **A node without replicas can be removed.** Peers and SDKs then disconnect from it, which failed `MembershipIT`. The
   removal now waits for the end of its lease.
+
+## Membership changes before this design
+
+On one shared 32-core machine, with 2 x 3 nodes at the start.
+
+| Run | Result |
+|---|---|
+| `RollingRestartIT`: all three nodes of a site, 16 partitions, Java SDK with default retries | 14,340 and 19,647 writes in two runs; 0 failed, 0 ambiguous |
+| `add-node`, then `remove-node`: 1,024 partitions, 211,000 documents, under `bench --rate 2000` | 37 s and 15 s in one run. No promise violated; 35 ambiguous outcomes beside 887,655 acknowledged writes; lag peaked at 3.2 s |

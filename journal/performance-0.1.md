@@ -2,7 +2,7 @@
 
 [docs/performance.md](../docs/performance.md) has the current figures.
 
-Method: 2 × 3 nodes with 1,024 partitions on 12 vCPUs of a 32-vCPU AMD EPYC virtual machine, one shared disk, a sync before every acknowledgement, and 40 ms links. Rates sum both sites, and CPU covers all six copies. The machine ran nothing else, but its host had other tenants, and equal runs differ by up to 30%. Every run passed the history check unless stated. [Scaling](../docs/scaling.md) and [Operation costs](../docs/operation-costs.md) cover larger clusters and other operations.
+Method: 2 × 3 nodes with 1,024 partitions on 12 vCPUs of a 32-vCPU AMD EPYC virtual machine, one shared disk, a sync before every acknowledgement, and 40 ms links. Rates sum both sites, and CPU covers all six copies. The machine ran nothing else, but its host had other tenants, and equal runs differ by up to 30%. Every run passed the history check unless stated. [Scaling](../docs/scaling.md) and [Operation costs](operation-costs.md) cover larger clusters and other operations.
 
 | | Measured | Required | Goal |
 |---|---|--:|--:|

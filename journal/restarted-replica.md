@@ -17,7 +17,7 @@ nothing was written.
 | Wait for reports from every other replica | Returns from a power loss, but the replacement for a dead node would wait for that node |
 | **Admission by a leader, or reports from all** | Chosen. It costs availability in exactly the undecidable case: one replica down and another restarted |
 
-[docs/consensus.md](../docs/consensus.md) states the rule.
+[Consensus](../core/raft/README.md) states the rule.
 
 ## What changed from the first design
 

@@ -58,3 +58,33 @@ At 900,000 puts/s the single collector falls behind, and space amplification rea
 One contract suite passed on all three engines, and still runs on the two in the product. `CrashWorkload`, which flushes and collects garbage continuously, recovered correctly from 44 power losses on a virtual machine that drops unsynced writes, 12 of them with the marker file.
 
 The tests fail when the code is broken on purpose: a WAL commit without its sync, a journal replay that skips one chunk, and segment deletion that waits for neither flushes nor snapshots.
+
+## Measurements
+
+One virtual machine with 4 AMD EPYC cores, 16 GiB and ext4; two shards. The figures predate release 0.1.0, and so the write-back cache and the paced flush. [The benchmarks](../experiments/storage-engines/README.md) give the commands. CPU covers the whole process: background work, and a generator that takes 0.6 to 0.9 µs per put. Ranges span all runs.
+
+| Engine | 5 million documents, 270-byte bodies, 1,024 partitions, cached; 3 runs | 94 million, 60-byte bodies, 64 partitions, 5 GiB heap; 2 runs |
+|---|--:|--:|
+| Uniform puts/s | 820,000-920,000 | 1.3-1.7 million |
+| CPU per put | 4.3-4.6 µs | 1.5-2.1 µs |
+| Garbage collection | running | not reached |
+| Bytes written per document byte | 1.8 | 2.7 |
+| Disk per document byte, at rest | 2.1-2.3 | 1.7 |
+| The same under unthrottled puts | 3.3-3.7 | 1.6-1.7 |
+| Rate of the next two rows, uniform keys | 50,000/s | 16,000/s |
+| Read metadata and put, p99 | 0.6-1.2 ms | 1.2 and 5.2 ms |
+| Get, p99 | 1.1-1.9 ms | 1.3 and 273 ms |
+| Unthrottled gets/s | 360,000-470,000 | 53,000-65,000 |
+| Memory outside the heap | 0.6 GiB | 4.0 GiB |
+| Opening the engine | 3.2-3.6 s | 10.5-11.6 s |
+| Snapshot export of one partition, from unsorted segments | 24-37 MB/s | 7-9 MB/s |
+
+The large run uses short bodies to fit a 24 GB disk; about half of its documents fit the page cache. The cause of its 273 ms result is unknown.
+
+| WAL, 350-byte entries; 3 runs | p50 | p99 | CPU per commit |
+|---|--:|--:|--:|
+| 1 entry per commit | 0.24-0.27 ms | 0.4-0.8 ms | 134-155 µs |
+| 400 entries | 0.38-0.47 ms | 0.9-1.3 ms | 309-390 µs |
+| 400 entries, starting from an empty log | 0.37-0.48 ms | 1.5-2.2 ms | 449-586 µs |
+
+Recovering a 512 MiB WAL takes 1.1-1.3 s. [Operation costs](operation-costs.md#bulk-operations) covers rebuilds and exports from sorted segments.

@@ -1,4 +1,5 @@
-// Runs each scenario under load on a temporary cluster, and checks its history. See docs/audit.md.
+// Runs each scenario under load on a temporary cluster, and checks its history.
+// See verification/audit/README.md.
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { availableParallelism, loadavg, tmpdir } from "node:os";
 import { join } from "node:path";

@@ -29,6 +29,15 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- Link targets of the manual. -->
+        <include>core/README.md</include>
+        <include>core/*/README.md</include>
+        <include>experiments/**/README.md</include>
+        <include>journal/**</include>
+        <include>server/src/main/resources/openapi.yaml</include>
+        <include>verification/README.md</include>
+        <include>verification/*/README.md</include>
+        <include>verification/models/*/README.md</include>
       </includes>
       <excludes>
         <exclude>examples/java/target/**</exclude>

@@ -1,7 +1,7 @@
 # Operation costs
 
-What single operations and bulk jobs cost, and how much they delay other clients. [Performance](performance.md) covers
-sustained small writes and the official SDK, and [bench scenarios](bench-scenarios.md) the replay of a backlog.
+What single operations and bulk jobs cost, and how much they delay other clients. [Performance](../docs/performance.md) covers
+sustained small writes and the official SDK, and [bench scenarios](../docs/bench-scenarios.md) the replay of a backlog.
 
 Method: 2 x 3 nodes with two shards and a 4 GiB heap each, 1,024 partitions and a 40 ms link. The six nodes shared 12
 cores and one disk of a 32-core EPYC virtual machine. The first two tables are from commit `e463e0c` on an otherwise idle
@@ -86,7 +86,7 @@ The larger run had the machine to itself, except for the conflict run below on o
 | KV writes per second, likewise | 16,000 | 17,000 |
 | Probe p99 during those | 10 ms | 119 and 155 ms |
 
-An empty cluster starts in 5 s on an idle machine. All data fitted the page cache; [Storage](storage.md#measurements)
+An empty cluster starts in 5 s on an idle machine. All data fitted the page cache; [Storage](storage-engine.md#measurements)
 covers data that does not. With 16.8 million documents of 130 bytes and an empty page cache, on a busy machine, `verify` took
 95 s against 71 s for cached data, and the restart with an empty disk 32 s.
 
