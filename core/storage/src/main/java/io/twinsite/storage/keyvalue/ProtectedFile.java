@@ -201,9 +201,10 @@ record ProtectedFile(Path file) {
         return ParityStripe.decodeStripe(encoding);
     }
 
-    // The parity of one row is a copy. A manifest is small, and every other file is useless without it.
+    // The parity of one row is a copy. Damage to a manifest or a log cannot be attributed to a partition.
     private boolean isMirrored() {
-        return String.valueOf(file.getFileName()).startsWith("MANIFEST-");
+        String name = String.valueOf(file.getFileName());
+        return name.startsWith("MANIFEST-") || name.endsWith(".log");
     }
 
     private int getStripeBytes() {

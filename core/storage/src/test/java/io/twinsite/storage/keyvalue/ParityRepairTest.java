@@ -107,6 +107,20 @@ class ParityRepairTest {
         assertNothingLost();
     }
 
+    @Test
+    void restoresLargeLogThatIsZeroedEntirely() throws IOException {
+        for (int commitCount = 0; commitCount < 10; commitCount++) {
+            writeRecords(1, 2000);
+        }
+        store.close();
+        Path file = findLargestFile(".*\\.log");
+        RocksFiles.zeroBytes(file, 0, (int) Files.size(file));
+
+        openStore();
+
+        assertNothingLost();
+    }
+
     private void assertNothingLost() {
         expectedValues.forEach((key, value) -> assertThat(store.getValue(key)).isEqualTo(value));
         assertThat(directories.getReplaced()).doesNotExist();
