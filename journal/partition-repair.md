@@ -67,6 +67,9 @@ chunks blocked theirs, and `cluster recover` then lost 17 unshipped writes and 5
 | Mirror the log | Survives a missing log, but writes the whole backlog once more during an outage. `ProtectedFile.isMirrored` selects it |
 | **XOR parity per file, and a copy of the manifest** | 2.3% of space and 0.4-0.6 ns of CPU per byte (128 MiB, three warm runs). A commit adds up to 96 KiB and two syncs |
 
+The log has a whole copy too. With parity alone, 30 zeroed pages in the log of each of a site's three nodes quarantined every
+engine, and the forced recovery lost the site's conflict log. The copy doubles the log's writes.
+
 Parity also covers a table's index block and footer, whose loss costs every partition in the file. It uses 512-byte
 sectors, so two random faults in one 4 MiB stripe collide with probability 1/128. The first version recreated every
 missing small file, and so revived a manifest that an earlier release had replaced.

@@ -33,6 +33,8 @@ public final class ReadScope {
                 try {
                     result.complete(read.get());
                 } catch (RuntimeException _) {
+                    // The shard's own read reports the failure.
+                } finally {
                     result.complete(fallback);
                 }
             });

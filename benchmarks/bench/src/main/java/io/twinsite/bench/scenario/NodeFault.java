@@ -20,7 +20,7 @@ enum NodeFault {
 
     private static final long SLOW_SYNC_MILLIS = 600;
 
-    /** A write and a flush at 100 operations per second. */
+    /** At 100 operations per second, a sync waits behind about 20 of the engine's. */
     private static final long LOW_IOPS_SYNC_MILLIS = 200;
 
     private static final long NETWORK_DELAY_MILLIS = 50;

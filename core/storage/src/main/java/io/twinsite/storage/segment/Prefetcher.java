@@ -47,9 +47,12 @@ public final class Prefetcher {
         }
         try {
             threads.execute(() -> {
-                loadRecord(headSegment, Location.limitToHead(headLocation));
-                loadRecord(wholeSegment, wholeLocation);
-                onLoaded.run();
+                try {
+                    loadRecord(headSegment, Location.limitToHead(headLocation));
+                    loadRecord(wholeSegment, wholeLocation);
+                } finally {
+                    onLoaded.run();
+                }
             });
             return true;
         } catch (RejectedExecutionException _) {

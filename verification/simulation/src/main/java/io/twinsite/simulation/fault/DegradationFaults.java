@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class DegradationFaults {
     private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(600);
 
-    /** A write and a flush at 100 operations per second. */
+    /** At 100 operations per second, a sync waits behind about 20 of the engine's. */
     private static final Duration LOW_IOPS_SYNC_DELAY = Duration.ofMillis(200);
 
     private static final Duration NETWORK_DELAY = Duration.ofMillis(50);
