@@ -8,7 +8,7 @@ starts in exactly the same state, and must not need an operator.
 
 ## What counts as proof
 
-[The model](../verification/models/empty-partition) checks the chosen rule in 320,319 states. Each alternative fails:
+The model (`verification/models/empty-partition`) checks the chosen rule in 320,319 states. Each alternative fails:
 
 | Alternative | Counterexample |
 |---|---|

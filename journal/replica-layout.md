@@ -8,7 +8,7 @@ took none. Skewed load could not leave a triple either.
 ## Comparison
 
 In the overlapping layout each node is in three replica sets and has six peers. The figures are from
-[the simulator](../experiments/replica-layouts/LayoutComparison.java), with 1,024 partitions and 2 shards. Its turns last
+the simulator (`experiments/replica-layouts/LayoutComparison.java`), with 1,024 partitions and 2 shards. Its turns last
 up to 1 ms and cost no CPU, so the frame counts compare the layouts and predict no machine's rate.
 
 | | Disjoint | Overlapping |

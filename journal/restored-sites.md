@@ -10,7 +10,7 @@ conflict record, and a restore revived 15 of 64 deleted and purged documents at 
 A write's vector covers every earlier version of its own site, even a forgotten one, so the vector cannot tell a causal
 overwrite from a blind one. The intact side therefore streams back each version that a write from the incomplete side
 replaces. The restored side records it, because only it knows where its history ends.
-[The model](../verification/models/replication/check_restore.py) checks this in 189,151 states:
+The model (`verification/models/replication/check_restore.py`) checks this in 189,151 states:
 
 | Simpler design | Result |
 |---|---|

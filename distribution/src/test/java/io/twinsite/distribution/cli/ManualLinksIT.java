@@ -25,7 +25,8 @@ class ManualLinksIT {
     @Test
     void resolvesEveryLinkInTarball() throws IOException {
         Path tarball = Path.of("target/twinsite-" + System.getProperty("twinsite.version") + ".tar.gz");
-        runCommand(new ProcessBuilder("tar", "-xf", tarball.toAbsolutePath().toString(), "-C", directory.toString())).assertSuccess();
+        runCommand(new ProcessBuilder("tar", "-xf", tarball.toAbsolutePath().toString(), "-C", directory.toString()))
+                .assertSuccess();
 
         assertThat(directory).isDirectoryRecursivelyContaining("glob:**/docs/upgrade.md");
         assertThat(findBrokenLinks()).isEmpty();
@@ -33,7 +34,8 @@ class ManualLinksIT {
 
     @Test
     void reportsMissingFilesAndAnchors() throws IOException {
-        Files.writeString(directory.resolve("a.md"), "# A title\n```\n# code\n```\n[1](a.md#a-title) [2](b.md) [3](#code)");
+        Files.writeString(
+                directory.resolve("a.md"), "# A title\n```\n# code\n```\n[1](a.md#a-title) [2](b.md) [3](#code)");
 
         assertThat(findBrokenLinks()).containsExactly("a.md: ](b.md)", "a.md: ](#code)");
     }
@@ -41,7 +43,8 @@ class ManualLinksIT {
     private List<String> findBrokenLinks() throws IOException {
         List<String> brokenLinks = new ArrayList<>();
         try (var files = Files.walk(directory)) {
-            for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
                 Matcher link = LINK.matcher(readWithoutCodeBlocks(page));
                 while (link.find()) {
                     Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
@@ -55,8 +58,12 @@ class ManualLinksIT {
     }
 
     private static boolean hasAnchor(Path page, String anchor) throws IOException {
-        return HEADING.matcher(readWithoutCodeBlocks(page)).results()
-                .map(heading -> heading.group(1).toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+        return HEADING.matcher(readWithoutCodeBlocks(page))
+                .results()
+                .map(heading -> heading.group(1)
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
                 .anyMatch(anchor::equals);
     }
 
