@@ -124,7 +124,7 @@ In one instrumented run at 110,000 writes/s, 1.2% of the writes took over 8 ms. 
 
 ## Longer runs at 110,000 writes/s
 
-We expected the tail to be a warm-up effect that a longer run would lose. It is not: in [runs of 80 and 160 s](../docs/performance.md#fixed-rates), the best window was 8.3 ms, and no run passed as a whole. Two 160 s runs had windows of up to 84 ms although the host withheld no CPU time; their cause is unknown. c5a5f64, which alternated with the 80 s runs, was alike: worst windows of 12.5 / 12.0 / 38.4 ms. The one 30 s run that had passed was luck.
+We expected the tail to be a warm-up effect that a longer run would lose. It is not: in [runs of 80 and 160 s](performance-0.1.md#fixed-rates), the best window was 8.3 ms, and no run passed as a whole. Two 160 s runs had windows of up to 84 ms although the host withheld no CPU time; their cause is unknown. c5a5f64, which alternated with the 80 s runs, was alike: worst windows of 12.5 / 12.0 / 38.4 ms. The one 30 s run that had passed was luck.
 
 | Guess | Test | Result |
 |---|---|---|

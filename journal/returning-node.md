@@ -65,4 +65,4 @@ We also considered reading the log with `O_DIRECT` into a buffer per shard, whic
 
 The reviewer found two faults in the first version. A group waited for the others even if its second follower was reachable but had stopped acknowledging: a simulated write took 31 s instead of 0.2 s. And each new learner took all groups back to the start of the log. Both cases are now exempt and tested. One cost remains: a quiet group no longer finishes early, so it too may need a snapshot if the log reaches its size limit during the catch-up.
 
-Together, in [three alternating runs](../docs/performance.md#failover), the longest SDK write fell from 4.5 / 15.0 / 1.7 s to 1.4 / 0.8 / 2.4 s. After a failure the optimizing compiler runs at its 20% share of a core for about 30 s, and a fifth of the shards' samples during a catch-up were in unoptimized code. That is the largest cost left.
+Together, in [three alternating runs](performance-0.1.md#failover), the longest SDK write fell from 4.5 / 15.0 / 1.7 s to 1.4 / 0.8 / 2.4 s. After a failure the optimizing compiler runs at its 20% share of a core for about 30 s, and a fifth of the shards' samples during a catch-up were in unoptimized code. That is the largest cost left.

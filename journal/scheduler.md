@@ -77,3 +77,13 @@ The first version let 1,024 requests per shard wait for the disk. On an overload
 drains and inbound streams too, whose share of the thread does not help them there. The number of loads now follows their
 delay, with a target of 50 ms. In that run `bench` reported 22 late deferred writes. Its three samples were replicated
 writes, whose figure [includes refused reads](lock-deadline.md), so the nodes now export `lock_drain` themselves.
+
+## On separate machines
+
+`SchedulingPolicy` was switched on and off in three alternating pairs, on 2 x 3 four-core machines at 35,000 hot writes/s per site.
+Write p99 was 79 / 102 / 148 ms with it and 119 / 88 / 90 without, or 1.7 / 1.8 / 2.3 against 1.6 / 1.7 / 1.8 times the floor. It
+gains nothing there. It remains only because the two-core nodes for which it was tuned were not measured.
+
+Three overloaded runs each had writes that `bench` counts as late for P4: 22 after a cold restart, 53 while a host withheld half
+of one node's CPU time, and 27 in `surge`. All nine that it printed were replicated writes, which it times with reads that
+overload can refuse; in the surge, the servers' own peak lag was 3.8 s. We have not shown whether the writes or the reads were late.
