@@ -1,5 +1,5 @@
 /**
- * Runs many Raft groups on one thread. {@link io.twinsite.raft.MultiRaft} is the entry point; docs/consensus.md
+ * Runs many Raft groups on one thread. {@link io.twinsite.raft.MultiRaft} is the entry point; core/raft/README.md
  * describes the protocol.
  *
  * <p>Depends on {@code io.twinsite.model} for its byte codec and clock only. Performs no I/O and starts no threads.
