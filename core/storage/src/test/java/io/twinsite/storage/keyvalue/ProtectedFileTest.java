@@ -22,7 +22,7 @@ class ProtectedFileTest {
 
     @BeforeEach
     void appendInUnalignedSteps(@TempDir Path directory) throws IOException {
-        path = directory.resolve("000001.log");
+        path = directory.resolve("000001.sst");
         file = new ProtectedFile(path);
         random.nextBytes(content);
         for (int offset = 0; offset < content.length; ) {
