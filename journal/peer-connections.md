@@ -9,7 +9,7 @@ of a node's four cores, and the JDK's TLS caused a quarter of all allocation, be
 
 | Change | Effect | Decision |
 |---|---|---|
-| Two shards share one connection, which the lower node dials | Half the sockets. TCP acknowledges a frame with its answer | Kept. Earlier releases read on the connections that they dial, so no version is needed |
+| Two shards share one connection, which the lower node dials | Half the sockets | Kept. Earlier releases read on the connections that they dial, so no version is needed |
 | Two shards on four cores instead of four | With the row above, at 14,000 uniform writes/s per site: 1.57 to 1.01 packets per write | Kept: [shard-count.md](shard-count.md) |
 | BoringSSL through Netty | 25.4 to 22.7 KB allocated per write; TLS left the allocation profile | Kept |
 | [Version state in the index](index-version-state.md) | 3.7 to 1.7 context switches per write, because each disk read woke a thread | Kept |
@@ -17,7 +17,9 @@ of a node's four cores, and the JDK's TLS caused a quarter of all allocation, be
 | Responses batched per connection | Already done: one write per connection and turn | |
 
 Each figure is one run. Packets per write follow the batch size, and so the load and the speed of the machines: the same build
-without shared connections sent 0.82 in a run with twice the floor's latency. So we could not measure the shared connection's own gain.
+without shared connections sent 0.82 in a run with twice the floor's latency. Two alternating pairs on hot keys at 10,000 writes/s per
+site sent 2.34 and 2.24 with shared connections, and 2.13 and 1.99 without, on hosts that were slower then. **So sharing showed no gain in
+packets.** It is kept for the sockets.
 
 ## The importer hid part of the load
 
