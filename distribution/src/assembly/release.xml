@@ -40,8 +40,8 @@
         <include>verification/models/*/README.md</include>
       </includes>
       <excludes>
-        <exclude>examples/java/target/**</exclude>
-        <exclude>examples/node/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+        <exclude>**/node_modules/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>
