@@ -27,10 +27,6 @@ public record KvRequest(int opcode, Key key, long cas, byte[] extras, byte[] val
         return new KvRequest(KvOpcode.UPSERT, key, 0, WRITE_EXTRAS, json);
     }
 
-    public static KvRequest ofInsert(Key key, byte[] json) {
-        return new KvRequest(KvOpcode.INSERT, key, 0, WRITE_EXTRAS, json);
-    }
-
     public static KvRequest ofReplace(Key key, byte[] json, long casOrLockToken) {
         return new KvRequest(KvOpcode.REPLACE, key, casOrLockToken, WRITE_EXTRAS, json);
     }

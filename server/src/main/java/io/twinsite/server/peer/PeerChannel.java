@@ -26,8 +26,7 @@ import java.util.concurrent.TimeUnit;
  * The connections of the RPC client or of one shard: one to the RPC channel, or to each overlapping shard, of every other
  * member. Confined to its event loop.
  *
- * <p>Two shards share the connection that the lower node dials, so that TCP acknowledges a frame with its answer instead
- * of with a packet of its own.
+ * <p>Two shards share the connection that the lower node dials, which halves a node's sockets.
  */
 public final class PeerChannel {
     public static final int FIRST_SHARD_CHANNEL_INDEX = 1;

@@ -45,12 +45,6 @@ public final class LockManager {
         return locks.containsKey(key);
     }
 
-    /** Returns whether the document is locked in the committed state. */
-    public boolean isLockCommitted(Key key) {
-        var lockRecord = findCommittedRecord(key);
-        return lockRecord != null && lockRecord.isLocked();
-    }
-
     /** Answers a read that found {@code document} in the committed state, with the lock and queue of that state. */
     public Response createReadResponse(Key key, @Nullable Document document) {
         var lockRecord = findCommittedRecord(key);
