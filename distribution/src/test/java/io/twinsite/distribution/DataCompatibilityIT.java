@@ -34,6 +34,10 @@ abstract class DataCompatibilityIT {
                         Commands.CHECKOUT.resolve("distribution/src/test/data-directories/" + release + ".tar.gz"));
     }
 
+    ConflictJson.BodyState getExpectedWinnerBodyState() {
+        return ConflictJson.BodyState.NOT_RECORDED;
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"east", "west"})
     void readsRawAndCompressedBodies(String site) {
@@ -65,8 +69,7 @@ abstract class DataCompatibilityIT {
                 .extracting(conflict ->
                         new String(Base64.getDecoder().decode(conflict.loser().bodyBase64()), UTF_8))
                 .containsExactly("loser");
-        assertThat(explanation.conflicts().getFirst().winner().bodyState())
-                .isEqualTo(ConflictJson.BodyState.NOT_RECORDED);
+        assertThat(explanation.conflicts().getFirst().winner().bodyState()).isEqualTo(getExpectedWinnerBodyState());
     }
 
     @Test
