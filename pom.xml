@@ -20,6 +20,7 @@
     <module>protocol</module>
     <module>server</module>
     <module>cli</module>
+    <module>verification/testing</module>
     <module>verification/simulation</module>
     <module>verification/fuzz</module>
     <module>distribution</module>

@@ -1,0 +1,2 @@
+/** JUnit extensions for the tests of all modules. */
+package io.twinsite.testing;
