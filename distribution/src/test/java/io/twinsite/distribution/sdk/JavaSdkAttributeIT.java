@@ -308,6 +308,14 @@ class JavaSdkAttributeIT {
     }
 
     @Test
+    void failsWholeLookupOfBodyThatCannotBeParsed() {
+        var specs = List.<LookupInSpec>of(LookupInSpec.get("a"), LookupInSpec.get("b"));
+        east.upsert(key, JsonArray.fromJson("[".repeat(40) + "]".repeat(40)));
+
+        assertThrows(DocumentTooDeepException.class, () -> east.lookupIn(key, specs));
+    }
+
+    @Test
     void createsAndRemovesDocumentThroughPaths() {
         var specs = List.<MutateInSpec>of(MutateInSpec.upsert("truck.id", 7));
         var insert = mutateInOptions().storeSemantics(StoreSemantics.INSERT);

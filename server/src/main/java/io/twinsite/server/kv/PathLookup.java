@@ -80,6 +80,10 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
             if (isInsideBody(spec)) {
                 bodyLookup = bodyLookup == null ? createBodyLookup(body) : bodyLookup;
                 result = readPath(bodyLookup, spec.operation(), JsonPath.parse(spec.path()));
+                if (isBodyFailure(result) && specs.stream().allMatch(PathLookup::isProjectionSpec)) {
+                    // The Node.js SDK ignores the status of each path of a projection, and would return no fields.
+                    return reply.createResponse(result.status());
+                }
             } else {
                 result = spec.isAttribute() ? readAttribute(spec, found) : new PathResult(KvStatus.SUCCESS, body);
             }
@@ -126,6 +130,14 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
 
     private static boolean isInsideBody(PathSpec spec) {
         return !spec.isAttribute() && spec.operation() != PathSpec.GET_BODY;
+    }
+
+    private static boolean isBodyFailure(PathResult result) {
+        return result.status() == KvStatus.BODY_NOT_JSON || result.status() == KvStatus.BODY_TOO_DEEP;
+    }
+
+    private static boolean isProjectionSpec(PathSpec spec) {
+        return isInsideBody(spec) || (spec.isAttribute() && spec.path().startsWith(VirtualAttributes.DOCUMENT));
     }
 
     private static boolean isQueueSpec(PathSpec spec) {

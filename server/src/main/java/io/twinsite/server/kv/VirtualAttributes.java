@@ -19,7 +19,7 @@ final class VirtualAttributes {
     static final String VERDICT_PREFIX = "$verdict.";
 
     private static final String VERSION = "_vv";
-    private static final String DOCUMENT = "$document";
+    static final String DOCUMENT = "$document";
     private static final String BODY_SIZE = DOCUMENT + ".value_bytes";
     private static final Set<String> SUPPORTED_PATHS = Set.of(
             QUEUE,

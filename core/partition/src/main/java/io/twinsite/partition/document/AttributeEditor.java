@@ -1,18 +1,21 @@
 package io.twinsite.partition.document;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.Attributes;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.AttributeEdit.Operation;
 import io.twinsite.partition.api.AttributePath;
+import io.twinsite.partition.api.BodyEdit;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.json.JsonPatch;
+import io.twinsite.partition.json.JsonPath;
+import io.twinsite.partition.json.PathException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,11 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies validated edits to a copy of one document's user and local attributes. */
 final class AttributeEditor {
-    // An edit inside an attribute rewrites its JSON, which must not round the numbers beside it.
+    // An earlier release converts each number of an edited attribute to a BigDecimal, so validation does too.
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
     private final long newCas;
@@ -51,8 +53,8 @@ final class AttributeEditor {
             var edit = edits.get(editIndex);
             try {
                 applyEdit(edit);
-            } catch (JsonProcessingException exception) {
-                throw createFailure(ErrorCode.VALUE_INVALID, exception.getOriginalMessage(), edit);
+            } catch (PathException exception) {
+                throw createFailure(exception.getCode(), String.valueOf(exception.getMessage()), edit);
             }
         }
     }
@@ -65,7 +67,7 @@ final class AttributeEditor {
         return localAttributes.toAttributes();
     }
 
-    private void applyEdit(AttributeEdit edit) throws RequestException, JsonProcessingException {
+    private void applyEdit(AttributeEdit edit) throws RequestException, PathException {
         var names = AttributePath.parse(edit.path());
         String name = names.getFirst();
         var attributes = Attributes.isLocalName(name) ? localAttributes : userAttributes;
@@ -80,36 +82,27 @@ final class AttributeEditor {
     }
 
     private String editField(@Nullable String attributeJson, List<String> names, AttributeEdit edit)
-            throws RequestException, JsonProcessingException {
-        var root = JSON.createObjectNode();
-        if (attributeJson != null) {
-            root.set(names.getFirst(), JSON.readTree(attributeJson));
-        }
-        var parent = root;
-        for (String name : names.subList(0, names.size() - 1)) {
-            parent = getChildObject(parent, name, edit);
-        }
-        checkExistence(parent.has(names.getLast()), edit);
-        if (edit.operation() == Operation.REMOVE) {
-            parent.remove(names.getLast());
-        } else {
-            parent.set(names.getLast(), JSON.readTree(expandValue(edit)));
-        }
-        // Unlike the string writer, the byte writer escapes an unpaired surrogate, which UTF-8 cannot encode.
-        return new String(JSON.writeValueAsBytes(root.get(names.getFirst())), StandardCharsets.UTF_8);
-    }
-
-    private ObjectNode getChildObject(ObjectNode parent, String name, AttributeEdit edit) throws RequestException {
-        if (parent.get(name) instanceof ObjectNode child) {
-            return child;
-        }
-        if (parent.has(name)) {
-            throw createFailure(ErrorCode.PATH_MISMATCH, "a parent of the attribute path is not an object", edit);
-        }
-        if (!edit.createParents()) {
+            throws RequestException, PathException {
+        if (attributeJson == null && !edit.createParents()) {
             throw createFailure(ErrorCode.PATH_NOT_FOUND, "a parent of the attribute path does not exist", edit);
         }
-        return parent.putObject(name);
+        var operation = switch (edit.operation()) {
+            case UPSERT -> BodyEdit.Operation.UPSERT;
+            case INSERT -> BodyEdit.Operation.INSERT;
+            case REPLACE -> BodyEdit.Operation.REPLACE;
+            case REMOVE -> BodyEdit.Operation.REMOVE;
+        };
+        var patch = new JsonPatch(
+                attributeJson == null ? null : attributeJson.getBytes(StandardCharsets.UTF_8),
+                List.of(new BodyEdit(
+                        operation,
+                        edit.path(),
+                        expandValue(edit).getBytes(StandardCharsets.UTF_8),
+                        edit.createParents())),
+                _ -> JsonPath.ofNames(names.subList(1, names.size())),
+                StreamReadConstraints.DEFAULT_MAX_DEPTH);
+        var _ = patch.applyEdit(0);
+        return new String(patch.toBytes(), StandardCharsets.UTF_8);
     }
 
     private void checkExistence(boolean exists, AttributeEdit edit) throws RequestException {

@@ -3,6 +3,7 @@ package io.twinsite.partition.json;
 import io.twinsite.partition.api.BodyEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a sequence of edits to a copy of a body. Each edit sees the result of those before it. */
@@ -13,14 +14,20 @@ public final class JsonPatch {
 
     /** Null {@code body} starts from an empty object or array, whichever the first of {@code edits} needs. */
     public JsonPatch(byte @Nullable [] body, List<BodyEdit> edits) {
+        this(body, edits, JsonPath::parse, JsonPath.MAX_DEPTH);
+    }
+
+    /** {@code pathParser} interprets the path of each edit. {@code maxDepth} limits the nesting of the text. */
+    public JsonPatch(
+            byte @Nullable [] body, List<BodyEdit> edits, Function<String, JsonPath> pathParser, int maxDepth) {
         var keys = new SearchKeys();
         for (BodyEdit edit : edits) {
-            editors.add(new PathEditor(edit, keys));
+            editors.add(new PathEditor(edit, pathParser.apply(edit.path()), maxDepth, keys));
         }
         byte[] text = body != null
                 ? body
                 : Slice.EMPTY.encloseInBrackets(editors.getFirst().needsArrayRoot());
-        bodyScanner = new JsonScanner(text, keys, 0, JsonPath.MAX_DEPTH);
+        bodyScanner = new JsonScanner(text, keys, 0, maxDepth);
     }
 
     /** Parses about {@code maxBytes} of the body and the values ahead of the edits, and returns whether all are parsed. */

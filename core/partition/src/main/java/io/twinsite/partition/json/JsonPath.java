@@ -1,9 +1,6 @@
 package io.twinsite.partition.json;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
 import io.twinsite.partition.api.ErrorCode;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -19,7 +16,6 @@ public final class JsonPath {
 
     static final int LAST_INDEX = -1;
 
-    private static final JsonFactory JSON = new JsonFactory();
     private static final Pattern INDEX = Pattern.compile("\\[(-1|[0-9]{1,18})]");
     private static final Pattern NAME = Pattern.compile("(?:[^.\\[\\]`]++|`[^`]*+`)++");
     private static final Pattern BACKTICKS = Pattern.compile("`(`?)");
@@ -86,14 +82,10 @@ public final class JsonPath {
         if (escaped.chars().noneMatch(character -> character < ' ' || character == '"' || character == '\\')) {
             return escaped;
         }
-        try (JsonParser parser = JSON.createParser('"' + escaped + '"')) {
-            String name = parser.nextTextValue();
-            if (parser.nextToken() == null) {
-                return name;
-            }
-        } catch (IOException _) {
-            // Reported below, like text after an unescaped quotation mark.
+        String name = JsonStrings.decodeString('"' + escaped + '"');
+        if (name == null) {
+            throw new PathException(ErrorCode.PATH_INVALID, "a field name is not escaped as JSON: name=" + escaped);
         }
-        throw new PathException(ErrorCode.PATH_INVALID, "a field name is not escaped as JSON: name=" + escaped);
+        return name;
     }
 }

@@ -25,6 +25,7 @@ final class JsonScanner {
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
             .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(Integer.MAX_VALUE)
                     .maxNumberLength(Integer.MAX_VALUE)
                     .maxNameLength(Integer.MAX_VALUE)
                     .maxStringLength(Integer.MAX_VALUE)
@@ -36,6 +37,9 @@ final class JsonScanner {
     private final int rootDepth;
     private final int maxDepth;
     private final JsonParser parser;
+
+    /** Whether {@code parser} reads a masked copy of {@code text}, whose field names may differ. */
+    private final boolean isMasked;
 
     /** Reused, so that a small container allocates nothing. The first {@code openCount} are in use. */
     private final List<OpenContainer> containers = new ArrayList<>();
@@ -59,9 +63,11 @@ final class JsonScanner {
         this.keys = keys;
         this.rootDepth = rootDepth;
         this.maxDepth = maxDepth;
+        byte[] maskedText = JsonStrings.maskSurrogateEscapes(text);
+        isMasked = maskedText != text;
         try {
             // A shared factory would retain clients' field names, whatever their size.
-            parser = JSON.copy().createParser(text);
+            parser = JSON.copy().createParser(maskedText);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -115,7 +121,9 @@ final class JsonScanner {
         } else if (openCount == 0) {
             rootOffset = tokenOffset;
         } else if (token == JsonToken.FIELD_NAME) {
-            containers.get(openCount - 1).startMember(parser.currentName());
+            containers
+                    .get(openCount - 1)
+                    .startMember(isMasked ? JsonStrings.decodeStringAt(text, tokenOffset) : parser.currentName());
         } else {
             containers.get(openCount - 1).startValue();
         }

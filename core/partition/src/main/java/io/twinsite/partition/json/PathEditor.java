@@ -30,20 +30,23 @@ final class PathEditor {
         }
     }
 
-    /** Adds the edit's keys to {@code keys}. */
-    PathEditor(BodyEdit edit, SearchKeys keys) {
+    /** Adds the edit's keys to {@code keys}. {@code maxDepth} limits the nesting of the result. */
+    PathEditor(BodyEdit edit, JsonPath path, int maxDepth, SearchKeys keys) {
         this.edit = edit;
         this.keys = keys;
-        path = JsonPath.parse(edit.path());
+        this.path = path;
         components = path.getComponents();
         keys.addPath(path);
         if (edit.operation() == Operation.ARRAY_ADD_UNIQUE) {
             keys.addKey(components.size(), /* isArray= */ true, SearchKeys.CONTAINER_KEY);
-            keys.addKey(components.size(), /* isArray= */ true, new String(edit.json(), ISO_8859_1).trim());
+            keys.addKey(
+                    components.size(),
+                    /* isArray= */ true,
+                    SearchKeys.getScalarKey(new String(edit.json(), ISO_8859_1).trim()));
         }
         int depth = isPathOfArray() ? components.size() : Math.max(0, components.size() - 1);
         byte[] values = Slice.ofBytes(edit.json()).encloseInBrackets(/* isArray= */ true);
-        valueScanner = new JsonScanner(values, keys, depth, JsonPath.MAX_DEPTH);
+        valueScanner = new JsonScanner(values, keys, depth, maxDepth);
     }
 
     JsonScanner getValueScanner() {

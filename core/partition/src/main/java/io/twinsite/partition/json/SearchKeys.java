@@ -1,5 +1,8 @@
 package io.twinsite.partition.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +18,32 @@ final class SearchKeys {
 
     private final List<Map<String, Long>> bitMaps = new ArrayList<>();
 
+    /** Returns {@link #CONTAINER_KEY}, or a scalar's bytes as characters. All spellings of a string have one key. */
     static String getElementKey(Slice text) {
-        return text.getFirstByte() == '[' || text.getFirstByte() == '{' ? CONTAINER_KEY : text.toLatin1();
+        if (text.getFirstByte() == '[' || text.getFirstByte() == '{') {
+            return CONTAINER_KEY;
+        }
+        return getScalarKey(text.toLatin1());
+    }
+
+    /** {@code latin1Json} has one character for each byte, and need not be valid. */
+    static String getScalarKey(String latin1Json) {
+        String value = latin1Json.indexOf('\\') < 0
+                ? null
+                : JsonStrings.decodeString(new String(latin1Json.getBytes(ISO_8859_1), UTF_8));
+        if (value == null) {
+            return latin1Json;
+        }
+        var key = new StringBuilder("\"");
+        // An unpaired surrogate has no UTF-8 encoding, and as a character it equals no byte.
+        value.codePoints().forEach(codePoint -> {
+            if (codePoint < 0x80 || Character.getType(codePoint) == Character.SURROGATE) {
+                key.append((char) codePoint);
+            } else {
+                key.append(Slice.ofText(Character.toString(codePoint)).toLatin1());
+            }
+        });
+        return key.append('"').toString();
     }
 
     void addPath(JsonPath path) {

@@ -109,6 +109,43 @@ class AttributeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {"\"a\":-0.0", "\"a\":1.5e1", "\"a\" : [ 1.2345678E7 ]", "\"\\u0061\":\"K\\u00f6ln\\ud83d\""})
+    void keepsOtherBytesOfEditedAttribute(String sibling) {
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scan", "{" + sibling + ",\"dock\":1}")));
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scan.dock", "2")));
+
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_scan")).isEqualTo("{" + sibling + ",\"dock\":2}");
+    }
+
+    @Test
+    void appliesQueuedEditBesideNumberWithExtremeExponent() {
+        String number = "1".repeat(487) + "e2147483648";
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scan.weight", number)));
+        long token = east.lockDocument(KEY);
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scan.dock", "1")));
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_scan"))
+                .isEqualTo("{\"weight\":" + number + ",\"dock\":1}");
+    }
+
+    @Test
+    void limitsNestingOfEditedAttribute() {
+        String json = "[".repeat(999) + "]".repeat(999);
+
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("a.b", json)))
+                .getWritten();
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("a.c", "{}")))
+                .getWritten();
+
+        assertThat(east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("a.c.d", json)))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.VALUE_TOO_DEEP);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "INSERT, route, 1, PATH_EXISTS",
         "REPLACE, absent, 1, PATH_NOT_FOUND",

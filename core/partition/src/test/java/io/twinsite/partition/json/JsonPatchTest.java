@@ -21,6 +21,15 @@ class JsonPatchTest {
             {"a":1,"a":2}          | REMOVE           | a    | ''                  | {"a":2}
             [1.0]                  | ARRAY_ADD_UNIQUE | ''   | 1                   | [1.0,1]
             {}                     | UPSERT           | \\ud800 | 1                | {"\\ud800":1}
+            {"\\ud83d":1}          | UPSERT           | a    | 2                   | {"\\ud83d":1,"a":2}
+            {"\\u083d":1,"\\uD83D":2} | COUNTER       | \\ud83d | 1                | {"\\u083d":1,"\\uD83D":3}
+            {"\\\\ud8\\"":1}       | REMOVE           | \\\\ud8\\" | ''            | {}
+            {}                     | UPSERT           | a    | {"\\udc00":1}       | {"a":{"\\udc00":1}}
+            ["K\\u00f6ln"]         | ARRAY_ADD_UNIQUE | ''   | "Köln"              | PATH_EXISTS
+            ["🚚/"]                | ARRAY_ADD_UNIQUE | ''   | "\\ud83d\\ude9a\\/" | PATH_EXISTS
+            ["\\ud83d","?"]        | ARRAY_ADD_UNIQUE | ''   | "\\ud83e"           | ["\\ud83d","?","\\ud83e"]
+            []                     | ARRAY_ADD_UNIQUE | ''   | "\\x"               | VALUE_INVALID
+            []                     | ARRAY_ADD_UNIQUE | ''   | ''                  | VALUE_INVALID
             {}                     | UPSERT           | a    | 1,"b":2             | VALUE_INVALID
             {}                     | UPSERT           | a    | 1,2                 | VALUE_INVALID
             []                     | ARRAY_APPEND     | ''   | 1],[2               | VALUE_INVALID
