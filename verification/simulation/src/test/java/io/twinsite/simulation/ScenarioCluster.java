@@ -30,7 +30,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Two simulated sites of three nodes and four partitions, for tests that script their own requests and faults. */
+/** Two simulated sites of three nodes, for tests that script their own requests and faults. */
 final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     static final int PARTITION_COUNT = 4;
 
@@ -48,15 +48,21 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     }
 
     ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings) {
+        this(storeSettings, raftSettings, 1);
+    }
+
+    /** The cluster has {@code raftSettings.groupIdLimit()} partitions. */
+    ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings, int shardCount) {
+        int partitionCount = raftSettings.groupIdLimit();
         cluster = new SimulatedCluster(
                 scheduler,
                 new ClusterSettings(
                         3,
-                        PARTITION_COUNT,
-                        List.of(1),
+                        partitionCount,
+                        List.of(shardCount),
                         Duration.ofNanos(1),
-                        new WalOptions(1, 64 << 10, 4),
-                        EngineOptions.createDefault(PARTITION_COUNT, 1)
+                        new WalOptions(shardCount, 64 << 10, 4),
+                        EngineOptions.createDefault(partitionCount, shardCount)
                                 .withFlushPolicy(32 << 10, Duration.ofMillis(300)),
                         32 << 10,
                         raftSettings,

@@ -9,6 +9,7 @@ import io.twinsite.model.Site;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.feed.ChangeRing;
+import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
@@ -20,6 +21,9 @@ public final class ShardContext {
     private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
 
     private static final int MAX_SCRATCH_BYTES = 2 << 20;
+
+    /** Merges may use this fraction of the memory for uncommitted entries. */
+    private static final int MERGE_SCAN_DIVISOR = 8;
 
     private final Site site;
     private final NodeClock clock;
@@ -34,6 +38,7 @@ public final class ShardContext {
     private final TimerQueue timers;
     private final ResourceLimits resourceLimits;
     private final DeferredReplies deferredReplies;
+    private final Budget mergeScanBytes;
     private final ChangeRing changeRing;
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
@@ -68,6 +73,7 @@ public final class ShardContext {
         this.resourceLimits = new ResourceLimits(settings, storage);
         this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
+        this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
         this.changeRing = new ChangeRing(settings.changeFeedBytes());
     }
 
@@ -177,6 +183,11 @@ public final class ShardContext {
 
     public DeferredReplies getDeferredReplies() {
         return deferredReplies;
+    }
+
+    /** Returns the memory for the documents that merges have read and not yet committed to their streams. */
+    public Budget getMergeScanBytes() {
+        return mergeScanBytes;
     }
 
     public BacklogBudget getBacklogBudget() {

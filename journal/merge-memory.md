@@ -1,0 +1,13 @@
+# A rebuild crashed the intact site
+
+**Found by** an independent test of the recovery tools. With 28 documents of 20 MiB, or 600 of 1 MiB, and 512 MiB of heap,
+`site rebuild west` made east's nodes run out of heap, again after each restart.
+
+**Cause.** A merge bounded its scan per partition, and a page holds at least one document. All partitions of a shard
+scanned at once.
+
+**Fix.** The scans of a shard share 8 MiB for uncommitted pages, and also wait while the engine is behind with its flushes.
+One page may overdraw that budget, so no document is too large to pass. Clients use none of it, so they cannot starve a
+merge. The cost is that a shard copies one large document at a time.
+
+**Test.** `ShardMemoryTest.rebuildLeavesMemoryOfIntactSiteToItsClients`.

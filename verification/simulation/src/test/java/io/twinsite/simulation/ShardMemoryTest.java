@@ -1,0 +1,98 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static io.twinsite.model.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.RaftSettings;
+import io.twinsite.shard.Shard;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Moves many times a shard's memory budget between nodes, in bodies that each exceed the share of background work. */
+class ShardMemoryTest {
+    private static final int PARTITION_COUNT = 64;
+    private static final int DOCUMENT_COUNT = 96;
+    private static final int BODY_BYTES = 160 << 10;
+    private static final int MAX_PENDING_BYTES = 512 << 10;
+
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(
+            StoreSettings.DEFAULTS.withMemoryBudgets(MAX_PENDING_BYTES, 4096).withEntryFragmentBytes(16 << 10),
+            RaftSettings.createDefault(PARTITION_COUNT));
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+    private final Scheduler scheduler = cluster.getScheduler();
+
+    @Test
+    void rebuildLeavesMemoryOfIntactSiteToItsClients() {
+        putDocuments(EAST);
+        scenario.waitUntilQuiescent();
+        var peakBytes = trackPeak(EAST, ShardMemoryTest::getPendingBytes);
+
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            var leader = cluster.findLeader(new GroupId(WEST, partition)).orElseThrow();
+            leader.process()
+                    .deliverInput(
+                            partition,
+                            _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+        }
+        scheduler.runFor(Duration.ofSeconds(1));
+        scenario.waitUntilQuiescent();
+
+        assertThat(peakBytes).hasValueBetween(BODY_BYTES, MAX_PENDING_BYTES);
+        assertDocuments(WEST);
+    }
+
+    private static long getPendingBytes(Shard shard) {
+        return shard.getStoreContext().getResourceLimits().getPendingBytes();
+    }
+
+    /** Returns the maximum of {@code gauge} over the shards of {@code site}, which is sampled every millisecond. */
+    private AtomicLong trackPeak(Site site, ToLongFunction<Shard> gauge) {
+        var peak = new AtomicLong();
+        sampleRepeatedly(() -> cluster.listReplicas(new GroupId(site, 0))
+                .forEach(replica -> peak.accumulateAndGet(gauge.applyAsLong(replica.getShard()), Math::max)));
+        return peak;
+    }
+
+    private void sampleRepeatedly(Runnable sampler) {
+        sampler.run();
+        scheduler.scheduleAfter(Duration.ofMillis(1).toNanos(), () -> sampleRepeatedly(sampler));
+    }
+
+    private void putDocuments(Site site) {
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            var put = new Update.Put(0, createBody(index));
+            assertThat(scenario.executeRequest(
+                            site, new Request.Write(ScenarioCluster.createKey(index), put, Condition.NONE)))
+                    .isInstanceOf(Response.Written.class);
+        }
+    }
+
+    private void assertDocuments(Site site) {
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            var found = (Response.Found) scenario.getDocument(site, index);
+            assertThat(found.document().content().body()).isEqualTo(createBody(index));
+        }
+    }
+
+    private static byte[] createBody(int index) {
+        byte[] body = new byte[BODY_BYTES];
+        new SplittableRandom(index).nextBytes(body);
+        return body;
+    }
+}
