@@ -45,6 +45,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,7 @@ final class NodeServer {
             CompressionSettings.DEFAULTS,
             task -> Thread.ofPlatform().name("dictionary-trainer").daemon().start(task));
     private final HealthState health = new HealthState();
+    private final AtomicLong backlogBytes = new AtomicLong();
     private final ListeningPort peerPort;
     private final ListeningPort kvPort;
     private final ListeningPort httpPort;
@@ -181,7 +183,8 @@ final class NodeServer {
                         transport,
                         leaders,
                         health.getHealth(),
-                        storage.getClusterVersion()));
+                        storage.getClusterVersion(),
+                        backlogBytes));
     }
 
     private void publishMembers() {

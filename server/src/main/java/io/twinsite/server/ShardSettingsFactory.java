@@ -31,7 +31,7 @@ final class ShardSettingsFactory {
                                 Math.toIntExact(tuning.electionTimeout().toMillis())),
                 StoreSettings.DEFAULTS
                         .withRetentions(tuning.tombstoneRetention(), tuning.conflictRetention())
-                        .withBacklogBudget(tuning.computeBacklogBudgetBytes(diskBytes) / config.shardCount())
+                        .withBacklogBudget(tuning.computeBacklogBudgetBytes(diskBytes))
                         .withClockSkewBound(tuning.clockSkewBound()),
                 ReplicatorSettings.DEFAULTS);
     }

@@ -115,6 +115,7 @@ public final class Shard implements AutoCloseable {
                 environment.clusterVersion(),
                 this::onMutationsCommitted);
         storeContext.setSiteTime(siteClock);
+        storeContext.getBacklogBudget().setNodeUsedBytes(environment.backlogBytes());
         scheduler = storeContext.getScheduler();
         replicator = new Replicator(
                 site,

@@ -10,6 +10,7 @@ import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.wal.WriteAheadLog;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random used by this shard only; must yield different values on each boot
  * @param executor runs an action as a later input of the shard; may be called from any thread
+ * @param backlogBytes the size of the node's mutation logs, to which each of its shards adds its own
  */
 public record ShardEnvironment(
         NodeClock clock,
@@ -29,4 +31,5 @@ public record ShardEnvironment(
         ShardTransport transport,
         LeaderDirectory leaders,
         NodeHealth health,
-        ClusterVersion clusterVersion) {}
+        ClusterVersion clusterVersion,
+        AtomicLong backlogBytes) {}

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class SnapshotBackpressureTest implements NodeClock {
@@ -116,7 +117,8 @@ class SnapshotBackpressureTest implements NodeClock {
                         transport,
                         new LeaderDirectory(Site.EAST, 1),
                         new NodeHealth(),
-                        new ClusterVersion(ClusterVersion.V2)));
+                        new ClusterVersion(ClusterVersion.V2),
+                        new AtomicLong()));
         shard.openReplicas(List.of(Membership.ofVoters(List.of(1, 2, 3), 1)));
         nodes.put(number, new Node(shard, wal, engine));
     }

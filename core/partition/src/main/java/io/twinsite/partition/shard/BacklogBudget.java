@@ -4,8 +4,9 @@ import io.twinsite.storage.MutationLog;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Asks a shard's leaders to discard replaced bodies while its replicas' mutation logs exceed their disk budget. */
+/** Asks a shard's leaders to discard replaced bodies while the mutation logs of the whole node exceed their budget. */
 public final class BacklogBudget {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -15,6 +16,7 @@ public final class BacklogBudget {
     private final long budgetBytes;
     private final Map<Integer, TrackedLog> logsByPartition = new TreeMap<>();
     private final Map<Integer, Runnable> discardActionsByPartition = new TreeMap<>();
+    private AtomicLong nodeUsedBytes = new AtomicLong();
     private long nextCheckNanos;
     private long usedBytes;
     private boolean isOverdue;
@@ -40,6 +42,11 @@ public final class BacklogBudget {
 
     BacklogBudget(long budgetBytes) {
         this.budgetBytes = budgetBytes;
+    }
+
+    /** Sets the sum of {@link #getUsedBytes} that all shards of the node maintain. Call it before the first tick. */
+    public void setNodeUsedBytes(AtomicLong nodeUsedBytes) {
+        this.nodeUsedBytes = nodeUsedBytes;
     }
 
     public void trackLog(int partition, MutationLog log) {
@@ -69,13 +76,14 @@ public final class BacklogBudget {
             return;
         }
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        long previousBytes = usedBytes;
         usedBytes = 0;
         isOverdue = false;
         for (var tracked : logsByPartition.values()) {
             usedBytes += tracked.log.getSizeBytes();
             isOverdue |= tracked.measureDelayNanos(nowNanos) >= OVERDUE_NANOS;
         }
-        if (usedBytes > budgetBytes) {
+        if (nodeUsedBytes.addAndGet(usedBytes - previousBytes) > budgetBytes) {
             discardActionsByPartition.values().forEach(Runnable::run);
         }
     }

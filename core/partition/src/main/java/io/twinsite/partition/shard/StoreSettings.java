@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxPendingBytes the memory for uncommitted entries and unanswered requests, beyond which requests are refused
  * @param maxDeferredReplies the number of clients' writes that may wait for a lock
  * @param changeFeedBytes the memory for recent changes
- * @param backlogBudgetBytes the size of all replicas' mutation logs above which replaced bodies are discarded
+ * @param backlogBudgetBytes the size of the mutation logs of all the node's shards above which replaced bodies are discarded
  * @param entryFragmentBytes the size above which an entry is split into several Raft entries
  */
 public record StoreSettings(

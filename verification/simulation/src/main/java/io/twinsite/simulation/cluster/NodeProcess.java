@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** One boot of a server: drives its shards and its log writer as the server's threads do. */
@@ -42,6 +43,7 @@ public final class NodeProcess {
     private final MemoryEnvironment engineEnvironment;
     private final LogStructuredEngine engine;
     private final DictionaryRegistry dictionaries;
+    private final AtomicLong backlogBytes = new AtomicLong();
     private final LeaderDirectory leaders;
     private final SimulatedHealth healthDriver;
     private final List<Shard> shards = new ArrayList<>();
@@ -225,7 +227,8 @@ public final class NodeProcess {
                 transport,
                 leaders,
                 healthDriver.getHealth(),
-                ClusterVersion.createLatest());
+                ClusterVersion.createLatest(),
+                backlogBytes);
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId(), shardCount), environment);
         shard.openReplicas(cluster.getInitialMemberships());
         shard.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());
