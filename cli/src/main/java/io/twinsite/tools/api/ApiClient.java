@@ -22,6 +22,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -175,7 +176,9 @@ public final class ApiClient implements AutoCloseable {
     private <T> HttpResponse<T> sendToEndpoint(URI endpoint, ApiRequest request, BodyHandler<T> handler)
             throws IOException {
         try {
-            return httpClient.send(request.toHttpRequest(endpoint, authorization), handler);
+            var httpRequest = request.toHttpRequest(endpoint, authorization);
+            Duration readTimeout = httpRequest.timeout().orElseThrow();
+            return httpClient.send(httpRequest, info -> new TimeoutBodySubscriber<>(handler.apply(info), readTimeout));
         } catch (InterruptedException e) {
             throw ToolException.fromInterruption(e);
         }
@@ -190,6 +193,10 @@ public final class ApiClient implements AutoCloseable {
     }
 
     private static String describeFailure(IOException failure) {
+        // A body's input stream reports every failure as "closed".
+        if (failure.getCause() instanceof HttpTimeoutException timeout) {
+            return String.valueOf(timeout.getMessage());
+        }
         return failure instanceof ConnectException ? "cannot connect" : String.valueOf(failure.getMessage());
     }
 }

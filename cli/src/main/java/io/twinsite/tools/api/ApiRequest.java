@@ -78,7 +78,7 @@ public final class ApiRequest {
         return setHeader("Content-Type", ApiHeaders.JSON_TYPE).setBody(ApiJson.toBytes(value));
     }
 
-    /** Sets the time limit for the response's headers. */
+    /** Sets the time limit for the response's headers, and for each read of its body. */
     public ApiRequest setTimeout(Duration timeout) {
         builder.timeout(timeout);
         return this;

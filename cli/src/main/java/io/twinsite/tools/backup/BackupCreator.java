@@ -11,6 +11,7 @@ import io.twinsite.tools.terminal.Terminal;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -38,6 +39,10 @@ public record BackupCreator(
             Manifest manifest = selectManifest(isFull);
             directory.writeManifest(manifest);
             int id = manifest.id();
+            // The comparison precedes the copy, so that a restore that ends between them cannot hide what the copy
+            // lacks.
+            MissingDocuments missingDocuments =
+                    new MissingDocumentFinder(directory, scanner, site).findMissingDocuments();
             List<PartitionBackup> bases = Optional.ofNullable(manifest.baseId())
                     .flatMap(this::findPartitions)
                     .orElse(List.of());
@@ -54,7 +59,7 @@ public record BackupCreator(
             BackupFile conflictFile = directory.syncFile(id, CONFLICT_FILE_NAME);
             Directories.syncDirectory(directory.getPath(id, ""));
             directory.writeManifest(manifest.withContents(
-                    new Manifest.Contents(formatCurrentTime(), partitions, conflictFile, conflicts)));
+                    new Manifest.Contents(formatCurrentTime(), partitions, conflictFile, conflicts, missingDocuments)));
             Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
             return id;
         }
@@ -90,15 +95,18 @@ public record BackupCreator(
     private PartitionBackup backUpPartition(int id, int partition, @Nullable PartitionBackup base) throws IOException {
         var copier = new PartitionCopier(directory, scanner, id, partition);
         Path checkpointFile = directory.getPath(id, CHECKPOINT_DIRECTORY_NAME).resolve(Integer.toString(partition));
-        PartitionBackup backup = ChecksummedFiles.readText(checkpointFile)
+        // A checkpoint is extended, so that a resumed backup holds every write that preceded this command.
+        PartitionBackup checkpoint = ChecksummedFiles.readText(checkpointFile)
                 .map(json -> ApiJson.fromString(json, PartitionBackup.class))
-                .filter(saved -> saved.lostKeys().isEmpty()
-                        && copier.hasIntactFiles(saved)
-                        && scanner.getSource().isCursorValid(partition, saved.cursor()))
                 .orElse(null);
-        if (backup == null) {
-            backup = copier.copyPartition(base);
-            BackupDirectory.writeJson(checkpointFile, backup);
+        PartitionBackup backup = copier.copyPartition(checkpoint == null ? base : checkpoint);
+        BackupDirectory.writeJson(checkpointFile, backup);
+        if (checkpoint != null) {
+            for (BackupFile file : checkpoint.files()) {
+                if (file.backupId() == id && !backup.files().contains(file)) {
+                    Files.deleteIfExists(directory.getPath(file));
+                }
+            }
         }
         return backup;
     }

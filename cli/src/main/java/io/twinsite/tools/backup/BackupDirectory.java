@@ -40,8 +40,19 @@ public record BackupDirectory(Path root) {
             return paths.map(path -> path.getFileName().toString())
                     .filter(name -> name.matches(SUBDIRECTORY_PREFIX + "[0-9]{6}"))
                     .map(name -> Integer.parseInt(name.substring(SUBDIRECTORY_PREFIX.length())))
+                    .filter(this::isStarted)
                     .sorted()
                     .toList();
+        }
+    }
+
+    /** A {@code create} that fails to write its first manifest leaves a subdirectory with at most a temporary file. */
+    private boolean isStarted(int backupId) {
+        try (var paths = Files.list(getPath(backupId, ""))) {
+            return paths.anyMatch(path -> !path.toString().endsWith(".tmp"));
+        } catch (IOException _) {
+            // Reading the manifest reports the damage.
+            return true;
         }
     }
 

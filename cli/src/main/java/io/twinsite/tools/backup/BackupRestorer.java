@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Restores one backup in two passes: {@link #planRestore} only compares, and {@link #restoreDocuments} writes. */
@@ -30,6 +29,7 @@ public final class BackupRestorer {
     private final @Nullable Key keyPrefix;
     private final Manifest manifest;
     private final Manifest.Contents contents;
+    private final BackupReader reader;
     private final Map<Integer, Long> planSequences = new ConcurrentHashMap<>();
 
     /** A null {@code backupId} selects the newest backup that is not unfinished. */
@@ -47,6 +47,7 @@ public final class BackupRestorer {
                 .orElseThrow(() -> new ToolException("no finished backup found: directory=%s%s"
                         .formatted(directory.root(), backupId == null ? "" : ", backup=" + backupId)));
         this.contents = requireNonNull(manifest.contents());
+        this.reader = new BackupReader(directory, contents, scanner.getSource().getPartitionCount());
     }
 
     public int getBackupId() {
@@ -57,16 +58,16 @@ public final class BackupRestorer {
         return manifest.startedAt();
     }
 
-    /** Returns the keys of the documents that the backup lacks. */
-    public List<String> listLostKeys() {
-        return contents.listLostKeys();
+    /** Describes the documents that the backup lacks. */
+    public List<String> listDocumentOmissions() {
+        return contents.listDocumentOmissions();
     }
 
     /** Verifies the checksum of every document file, and returns what {@link #restoreDocuments} would do. */
     public RestoreReport planRestore() {
         Set<BackupFile> verifiedFiles = ConcurrentHashMap.newKeySet();
         return sumReports(scanner.processPartitions("comparing", partition -> {
-            for (BackupFile file : listFiles(partition)) {
+            for (BackupFile file : reader.listFiles(partition)) {
                 directory.checkFile(file, !verifiedFiles.contains(file));
                 verifiedFiles.add(file);
             }
@@ -94,27 +95,13 @@ public final class BackupRestorer {
     }
 
     private void joinDocuments(int partition, PartitionRestore restore) throws IOException {
-        int partitionCount = scanner.getSource().getPartitionCount();
-        try (var reader = new MergingReader(directory, listFiles(partition))) {
-            for (var document = reader.readDocument(); document != null; document = reader.readDocument()) {
-                Key key = document.getKey();
-                if (key.getPartition(partitionCount) == partition && ScanKey.hasPrefix(key, keyPrefix)) {
-                    restore.restoreDocument(document.scanKey(), requireNonNull(document.content()));
-                    scanner.countDocument();
-                }
+        reader.readDocuments(partition, document -> {
+            if (ScanKey.hasPrefix(document.getKey(), keyPrefix)) {
+                restore.restoreDocument(document.scanKey(), requireNonNull(document.content()));
+                scanner.countDocument();
             }
-        }
+        });
         restore.finishScan();
-    }
-
-    // Partition counts are powers of two, so a key's partitions in two clusters are congruent modulo the lower count.
-    private List<BackupFile> listFiles(int partition) {
-        List<PartitionBackup> partitions = contents.partitions();
-        int modulus = Math.min(partitions.size(), scanner.getSource().getPartitionCount());
-        return IntStream.iterate(partition % modulus, index -> index < partitions.size(), index -> index + modulus)
-                .mapToObj(index -> partitions.get(index).files())
-                .flatMap(List::stream)
-                .toList();
     }
 
     private static RestoreReport sumReports(List<RestoreReport> reports) {

@@ -1,8 +1,8 @@
 package io.twinsite.tools.backup;
 
-import io.twinsite.tools.scan.PartitionScan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param documentCount the documents that a restore yields
  * @param deletedCount the deletes that the backup's increments record
  * @param sizeBytes the size of the backup's own files
- * @param requiredIds the earlier backups whose files this one needs; empty for a full backup
+ * @param requiredIds the earlier backups whose files this one needs, or whose documents the site had lost
  */
 public record BackupSummary(
         int id,
@@ -97,8 +97,9 @@ public record BackupSummary(
                         .filter(file -> file.backupId() == id)
                         .mapToLong(BackupFile::sizeBytes)
                         .sum(),
-                files.stream()
-                        .map(BackupFile::backupId)
+                Stream.concat(
+                                files.stream().map(BackupFile::backupId),
+                                Stream.ofNullable(contents.missingDocuments()).map(MissingDocuments::backupId))
                         .filter(other -> other != id)
                         .distinct()
                         .sorted()
@@ -107,10 +108,7 @@ public record BackupSummary(
     }
 
     private static List<String> listOmissions(Manifest.Contents contents) {
-        var omissions = new ArrayList<String>();
-        if (!contents.listLostKeys().isEmpty()) {
-            omissions.add(PartitionScan.describeLostKeys(contents.listLostKeys()));
-        }
+        var omissions = new ArrayList<>(contents.listDocumentOmissions());
         // Records that an earlier disaster erased are declared in the conflict file, and fail no later backup.
         if (!contents.conflicts().reachedAllPartitions()) {
             omissions.add("conflict records may be missing: "

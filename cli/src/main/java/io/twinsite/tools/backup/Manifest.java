@@ -1,6 +1,8 @@
 package io.twinsite.tools.backup;
 
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.scan.PartitionScan;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +27,26 @@ record Manifest(
             String finishedAt,
             List<PartitionBackup> partitions,
             BackupFile conflictFile,
-            ConflictExportLine.Summary conflicts) {
+            ConflictExportLine.Summary conflicts,
+            @Nullable MissingDocuments missingDocuments) {
         List<BackupFile> listDocumentFiles() {
             return partitions.stream()
                     .flatMap(partition -> partition.files().stream())
                     .toList();
         }
 
-        List<String> listLostKeys() {
+        List<String> listDocumentOmissions() {
+            var omissions = new ArrayList<String>();
+            if (!listLostKeys().isEmpty()) {
+                omissions.add(PartitionScan.describeLostKeys(listLostKeys()));
+            }
+            if (missingDocuments != null) {
+                omissions.add(missingDocuments.formatMessage());
+            }
+            return omissions;
+        }
+
+        private List<String> listLostKeys() {
             return partitions.stream()
                     .flatMap(partition -> partition.lostKeys().stream())
                     .toList();

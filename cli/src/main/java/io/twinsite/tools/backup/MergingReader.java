@@ -8,7 +8,6 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +27,7 @@ final class MergingReader implements Closeable {
         try {
             for (BackupFile file : files) {
                 inputs.add(new DataInputStream(new BufferedInputStream(
-                        new ZstdInputStreamNoFinalizer(Files.newInputStream(directory.getPath(file))))));
+                        new ZstdInputStreamNoFinalizer(new ReopeningInputStream(directory.getPath(file))))));
                 readNextKey(inputs.size() - 1);
             }
         } catch (IOException e) {

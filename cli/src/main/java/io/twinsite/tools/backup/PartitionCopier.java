@@ -23,7 +23,7 @@ record PartitionCopier(BackupDirectory directory, SiteScanner scanner, int backu
         if (incremental != null) {
             return incremental;
         }
-        ScanResult result = writeFile(null);
+        ScanResult result = writeFile(selectFileName(base), null);
         return new PartitionBackup(
                 List.of(result.file()),
                 result.scan().getNextCursor(),
@@ -32,7 +32,7 @@ record PartitionCopier(BackupDirectory directory, SiteScanner scanner, int backu
                 result.scan().listLostKeys());
     }
 
-    boolean hasIntactFiles(PartitionBackup backup) {
+    private boolean hasIntactFiles(PartitionBackup backup) {
         return backup.files().stream().allMatch(file -> directory.isIntact(file, /* readsContent= */ true));
     }
 
@@ -41,7 +41,7 @@ record PartitionCopier(BackupDirectory directory, SiteScanner scanner, int backu
     private @Nullable PartitionBackup copyChanges(PartitionBackup base) throws IOException {
         ScanResult result;
         try {
-            result = writeFile(base.cursor());
+            result = writeFile(selectFileName(base), base.cursor());
         } catch (ExpiredCursorException _) {
             return null;
         }
@@ -60,14 +60,29 @@ record PartitionCopier(BackupDirectory directory, SiteScanner scanner, int backu
             }
         }
         PartitionScan scan = result.scan();
+        long deletedCount =
+                result.deletedCount() + (base.files().getLast().backupId() == backupId ? base.deletedCount() : 0);
         return digest == scan.getDigest()
-                ? new PartitionBackup(
-                        files, scan.getNextCursor(), documentCount, result.deletedCount(), scan.listLostKeys())
+                ? new PartitionBackup(files, scan.getNextCursor(), documentCount, deletedCount, scan.listLostKeys())
                 : null;
     }
 
-    private ScanResult writeFile(@Nullable String cursor) throws IOException {
+    /** Returns a name that {@code base}, which may be this backup's own checkpoint, does not use. */
+    private String selectFileName(@Nullable PartitionBackup base) {
+        List<String> usedNames = base == null
+                ? List.of()
+                : base.files().stream()
+                        .filter(file -> file.backupId() == backupId)
+                        .map(BackupFile::name)
+                        .toList();
         String name = "partition-" + partition + ".zst";
+        for (int index = 1; usedNames.contains(name); index++) {
+            name = "partition-" + partition + "-" + index + ".zst";
+        }
+        return name;
+    }
+
+    private ScanResult writeFile(String name, @Nullable String cursor) throws IOException {
         PartitionScan scan = scanner.startScan(partition, cursor, null);
         long liveCount = 0;
         long deletedCount = 0;

@@ -53,15 +53,20 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--overwrite", description = "Replace existing documents.")
     private boolean overwrite;
 
+    @Option(names = "--allow-incomplete", description = "Accept a part of an export: its first line without its last.")
+    private boolean allowsIncomplete;
+
     @Override
     public Integer call() throws IOException {
         LoadResult result;
         try (InputStream input = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file.toFile())) {
-            result = loadRecords(new RecordReader(input, keyField), Files.isRegularFile(file) ? Files.size(file) : 0);
+            var reader = new RecordReader(input, keyField);
+            reader.setAllowsIncomplete(allowsIncomplete);
+            result = loadRecords(reader, Files.isRegularFile(file) ? Files.size(file) : 0);
         }
         output.printResult(result, formatResult(result));
         if (result.error() != null) {
-            throw new ToolException("the load stopped at %s: %s".formatted(file, result.error()));
+            throw new ToolException("the load of %s failed: %s".formatted(file, result.error()));
         }
         return ExitCode.OK;
     }
@@ -81,6 +86,9 @@ final class LoadCommand implements Callable<Integer> {
     private static String formatResult(LoadResult result) {
         String summary = "Loaded %s documents in %s."
                 .formatted(formatCount(result.loadedCount()), formatMillis(result.elapsedMillis()));
+        if (result.retriedCount() > 0) {
+            summary += " Sent %s others twice.".formatted(formatCount(result.retriedCount()));
+        }
         return result.skippedCount() == 0
                 ? summary
                 : "%s Skipped %s whose key exists; --overwrite replaces them."

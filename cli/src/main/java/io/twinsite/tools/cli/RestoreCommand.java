@@ -10,7 +10,6 @@ import io.twinsite.tools.backup.BackupRestorer;
 import io.twinsite.tools.backup.RestoreReport;
 import io.twinsite.tools.load.ContentClient;
 import io.twinsite.tools.report.BackupPrinter;
-import io.twinsite.tools.scan.PartitionScan;
 import io.twinsite.tools.terminal.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,10 +97,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private void checkCompleteness(BackupRestorer restorer) {
-        List<String> lostKeys = restorer.listLostKeys();
-        if (!lostKeys.isEmpty()) {
-            String problem = "backup %d is incomplete: %s"
-                    .formatted(restorer.getBackupId(), PartitionScan.describeLostKeys(lostKeys));
+        List<String> omissions = restorer.listDocumentOmissions();
+        if (!omissions.isEmpty()) {
+            String problem =
+                    "backup %d is incomplete: %s".formatted(restorer.getBackupId(), String.join("; ", omissions));
             if (!allowsIncomplete) {
                 throw new ToolException(problem + "; select another with --backup, or pass --allow-incomplete");
             }

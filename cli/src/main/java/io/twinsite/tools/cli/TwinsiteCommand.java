@@ -1,9 +1,15 @@
 package io.twinsite.tools.cli;
 
+import io.twinsite.tools.ToolException;
 import io.twinsite.tools.terminal.CommandLines;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,11 +62,31 @@ public final class TwinsiteCommand {
 
     public static void main(String[] arguments) {
         CommandLine commandLine = CommandLines.create(new TwinsiteCommand(), ServiceLoader.load(Subcommand.class));
-        System.exit(commandLine
+        try {
+            requireUtf8Arguments();
+        } catch (IOException | IllegalArgumentException e) {
+            System.exit(ErrorReporter.reportFailure(e));
+        }
+        int exitCode = commandLine
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setParameterExceptionHandler((error, _) -> ErrorReporter.reportUsageError(error))
                 .setExecutionExceptionHandler((error, _, _) -> ErrorReporter.reportFailure(error))
-                .execute(arguments));
+                .execute(arguments);
+        if (exitCode == ExitCode.OK && System.out.checkError()) {
+            exitCode = ErrorReporter.reportFailure(new ToolException("cannot write to standard output"));
+        }
+        System.exit(exitCode);
+    }
+
+    /** The JVM replaces each invalid byte of an argument with U+FFFD, which would make different keys equal. */
+    private static void requireUtf8Arguments() throws IOException {
+        try {
+            var _ = Files.readString(Path.of("/proc/self/cmdline"));
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(
+                    "an argument is not valid UTF-8; pass such a body with --file, and such a key as key_base64 to `load`",
+                    e);
+        }
     }
 
     static final class VersionProvider implements IVersionProvider {

@@ -3,9 +3,11 @@ package io.twinsite.tools.load;
 import io.twinsite.tools.ToolException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes records through a bounded window of concurrent requests. Records with equal keys keep their order. */
@@ -17,7 +19,10 @@ public final class BulkLoader {
     private final ContentWrite.Mode mode;
     private long loadedCount;
     private long skippedCount;
+    private long retriedCount;
     private long failedCount;
+    private long lastSentLineNumber;
+    private @Nullable String retryError;
     private @Nullable String writeError;
 
     public BulkLoader(Function<ContentWrite, CompletableFuture<WriteOutcome>> sender, boolean overwrite) {
@@ -41,16 +46,30 @@ public final class BulkLoader {
         }
         window.completeWrites();
         long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-        return new LoadResult(
-                loadedCount, skippedCount, failedCount, elapsedMillis, writeError == null ? recordError : writeError);
+        String error = Stream.of(
+                        writeError == null
+                                ? null
+                                : writeError + "; the lines up to %d were sent".formatted(lastSentLineNumber),
+                        recordError,
+                        retryError)
+                .filter(Objects::nonNull)
+                .reduce((first, second) -> first + "; " + second)
+                .orElse(null);
+        return new LoadResult(loadedCount, skippedCount, retriedCount, failedCount, elapsedMillis, error);
     }
 
     private void submitWrite(LoadRecord record) {
+        lastSentLineNumber = record.lineNumber();
         window.submitWrite(new ContentWrite(record.key(), record.content(), mode), outcome -> {
             if (outcome.status() == WriteOutcome.Status.WRITTEN) {
                 loadedCount++;
             } else if (outcome.status() == WriteOutcome.Status.REJECTED && mode == ContentWrite.Mode.INSERT) {
                 skippedCount++;
+            } else if (outcome.status() == WriteOutcome.Status.RETRIED) {
+                if (retriedCount++ == 0) {
+                    retryError = "line %d was sent twice, and the load continued: key=%s, %s"
+                            .formatted(record.lineNumber(), record.key(), outcome.detail());
+                }
             } else if (failedCount++ == 0) {
                 writeError = "line %d: the write failed: key=%s, %s"
                         .formatted(record.lineNumber(), record.key(), outcome.detail());

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a site's documents as JSON Lines.
  *
  * <p>Invariant: until the export is complete, the output ends inside a record, so every JSON parser rejects the output
- * of a failed or killed export.
+ * of a failed or killed export. {@link ExportMarkers} reveal a later truncation between two lines.
  */
 public final class Exporter {
     private static final int BATCH_BYTES = 256 << 10;
@@ -76,7 +76,10 @@ public final class Exporter {
     /** {@code batch} is {@link #RECORD_END} followed by whole lines, so one write ends a record and opens another. */
     private synchronized void writeBatch(byte[] batch) throws IOException {
         if (batch.length > RECORD_END.length) {
-            int offset = isRecordOpen ? 0 : RECORD_END.length;
+            if (!isRecordOpen) {
+                output.write(("{" + ExportMarkers.MARKER).getBytes(UTF_8));
+            }
+            int offset = isRecordOpen ? 0 : RECORD_END.length + "{".length();
             output.write(batch, offset, batch.length - RECORD_END.length - offset);
             isRecordOpen = true;
         }
@@ -85,6 +88,7 @@ public final class Exporter {
     private synchronized void finishOutput(boolean isComplete) throws IOException {
         var suffix = new ByteArrayOutputStream();
         if (isRecordOpen) {
+            suffix.writeBytes((isComplete ? ExportMarkers.MARKER : "").getBytes(UTF_8));
             suffix.writeBytes(RECORD_END);
         }
         if (!isComplete) {

@@ -34,12 +34,19 @@ public final class RecordReader {
 
     private final LineReader lines;
     private final @Nullable String keyField;
+    private final ExportMarkers exportMarkers = new ExportMarkers();
+    private boolean allowsIncomplete;
     private long lineNumber;
 
     /** With a {@code keyField}, each line is a document; otherwise it has the fields {@code key} and {@code body}. */
     public RecordReader(InputStream input, @Nullable String keyField) {
         this.lines = new LineReader(input, MAX_LINE_BYTES);
         this.keyField = keyField;
+    }
+
+    /** Sets whether the input may hold the first line of an export without its last. */
+    public void setAllowsIncomplete(boolean allowsIncomplete) {
+        this.allowsIncomplete = allowsIncomplete;
     }
 
     public long getReadByteCount() {
@@ -54,6 +61,10 @@ public final class RecordReader {
             try {
                 byte[] line = lines.readLine();
                 if (line == null) {
+                    if (exportMarkers.isLastLineMissing() && !allowsIncomplete) {
+                        throw new IllegalArgumentException(
+                                "the export is truncated: its last line is missing; to load a part of an export, pass --allow-incomplete");
+                    }
                     return null;
                 }
                 LoadRecord record = parseLine(removeByteOrderMark(line));
@@ -81,7 +92,10 @@ public final class RecordReader {
                 return null;
             }
             if (parser.isExpectedStartObjectToken()) {
+                int startOffset = (int) parser.currentTokenLocation().getByteOffset();
                 LoadRecord record = new RecordParser(parser, line, keyField).parseRecord(lineNumber);
+                exportMarkers.countMarkers(
+                        line, startOffset, (int) parser.currentLocation().getByteOffset());
                 if (parser.nextToken() == null) {
                     return record;
                 }

@@ -8,6 +8,8 @@ public record WriteOutcome(Status status, String detail) {
         WRITTEN,
         /** The condition failed, or the write lost to a lock holder's. */
         REJECTED,
+        /** A retry was written or rejected, but the first attempt got no answer, and may take effect even later. */
+        RETRIED,
         AMBIGUOUS,
         FAILED
     }

@@ -18,7 +18,16 @@ public final class BackupPrinter {
 
     public static void printBackups(List<BackupSummary> backups) {
         var table = new Table(
-                "BACKUP", "STATE", "SITE", "STARTED", "DOCUMENTS", "DELETES", "CONFLICTS", "SIZE", "REQUIRES");
+                "BACKUP",
+                "STATE",
+                "SITE",
+                "STARTED",
+                "FINISHED",
+                "DOCUMENTS",
+                "DELETES",
+                "CONFLICTS",
+                "SIZE",
+                "REQUIRES");
         for (BackupSummary backup : backups) {
             boolean isFinished = backup.finishedAt() != null;
             table.addRow(
@@ -26,6 +35,7 @@ public final class BackupPrinter {
                     backup.state().name().toLowerCase(Locale.ROOT),
                     requireNonNullElse(backup.site(), "-"),
                     requireNonNullElse(backup.startedAt(), "-"),
+                    requireNonNullElse(backup.finishedAt(), "-"),
                     isFinished ? formatCount(backup.documentCount()) : "-",
                     backup.requiredIds().isEmpty() ? "-" : formatCount(backup.deletedCount()),
                     isFinished ? formatCount(backup.conflictCount()) : "-",

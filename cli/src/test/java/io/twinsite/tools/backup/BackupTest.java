@@ -1,12 +1,15 @@
 package io.twinsite.tools.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.BulkLoader;
 import io.twinsite.tools.load.Exporter;
 import io.twinsite.tools.load.LoadResult;
@@ -16,9 +19,11 @@ import io.twinsite.tools.scan.SiteScanner;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +184,67 @@ class BackupTest {
     }
 
     @Test
+    void resumedBackupHoldsWritesThatPrecedeItsLastCommand() throws IOException {
+        createBackup();
+        for (int revision = 1; revision <= 3; revision++) {
+            var interruptedCreator = new BackupCreator(directory, new SiteScanner(site, 1), "east", _ -> {
+                throw new ToolException("interrupted");
+            });
+            assertThatThrownBy(() -> interruptedCreator.createBackup(false)).hasMessage("interrupted");
+            site.writeDocument("key-" + revision, null);
+            site.writeDocument("key-50", Integer.toString(revision));
+            site.writeDocument("new-" + revision, "0");
+        }
+
+        BackupSummary summary = createBackup();
+
+        assertThat(restoreIntoEmptySite(2, 4)).isEqualTo(site.getBodies());
+        assertThat(summary.deletedCount()).isEqualTo(3);
+    }
+
+    @Test
+    void backupOfEmptiedSiteIsIncompleteUntilSiteIsRestored() throws IOException {
+        createBackup();
+        site.eraseHistory();
+        site.acceptsResumedCursors = false;
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.INCOMPLETE);
+
+        IntStream.range(1, KEY_COUNT).forEach(index -> site.writeDocument("key-" + index, "0"));
+        BackupSummary partlyRestored = createBackup();
+        assertThat(partlyRestored.problems()).singleElement().asString().contains("backup 1", "[key-0]");
+        assertThat(partlyRestored.requiredIds()).contains(1);
+
+        site.writeDocument("key-0", null);
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.COMPLETE);
+    }
+
+    @Test
+    void ignoresSubdirectoryWhoseFirstManifestWasNotWritten() throws IOException {
+        createBackup();
+        Files.createDirectory(directory.getPath(2, ""));
+        Files.createFile(directory.getPath(2, ".1.tmp"));
+
+        assertThat(restoreIntoEmptySite(null, 4)).isEqualTo(site.getBodies());
+        assertThat(createBackup().id()).isEqualTo(2);
+    }
+
+    @Test
+    void mergeHoldsNoDescriptorPerFile() throws IOException {
+        BackupFile file = directory
+                .readManifest(createBackup().id())
+                .contents()
+                .listDocumentFiles()
+                .getFirst();
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long initialCount = system.getOpenFileDescriptorCount();
+
+        try (var reader = new MergingReader(directory, Collections.nCopies(500, file))) {
+            assertThat(reader.readDocument()).isNotNull();
+            assertThat(system.getOpenFileDescriptorCount()).isLessThan(initialCount + 100);
+        }
+    }
+
+    @Test
     void refusesNewerFormat() throws IOException {
         ChecksummedFiles.writeText(directory.getPath(1, "manifest"), "{\"format_version\":2,\"id\":{}}");
 
@@ -211,6 +277,26 @@ class BackupTest {
                 .hasSizeGreaterThan(4)
                 .allSatisfy(
                         bytes -> assertThat(loadRecords(bytes, target).error()).isNotNull());
+    }
+
+    @Test
+    void loadRejectsExportThatIsTruncatedBetweenLines() throws IOException {
+        var output = new ByteArrayOutputStream();
+        new Exporter(new SiteScanner(site, 2), output).exportDocuments(null);
+        String export = output.toString(UTF_8);
+        List<String> lines = export.lines().toList();
+
+        for (int lineCount = 1; lineCount < KEY_COUNT; lineCount++) {
+            String part = String.join("\n", lines.subList(0, lineCount)) + "\n";
+            for (String input : List.of(part, part + export, export + part)) {
+                assertThat(loadRecords(input.getBytes(UTF_8), new FakeSite(4)).error())
+                        .contains("truncated");
+            }
+        }
+        for (String input : List.of(export + export, "\uFEFF" + String.join("\r\n", lines.reversed()))) {
+            assertThat(loadRecords(input.getBytes(UTF_8), new FakeSite(4)).error())
+                    .isNull();
+        }
     }
 
     private BackupSummary createBackup() throws IOException {

@@ -13,6 +13,7 @@ import io.twinsite.protocol.scan.ScannedDocument;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
+import io.twinsite.tools.scan.ExpiredCursorException;
 import io.twinsite.tools.scan.PageSource;
 import java.util.HashSet;
 import java.util.List;
@@ -94,7 +95,11 @@ final class FakeSite implements PageSource {
         if (position > 0 && unavailablePartitions.contains(partition)) {
             throw new ToolException("unavailable: partition=" + partition);
         }
-        scannedPartitions.add(partition);
+        if (cursor == null) {
+            scannedPartitions.add(partition);
+        } else if (position == 0 && !acceptsResumedCursors) {
+            throw new ExpiredCursorException(partition);
+        }
         Predicate<ScanKey> isInPage =
                 scanKey -> scanKey.position() == position && scanKey.key().getPartition(partitionCount) == partition;
         List<ScannedDocument> range = documents.values().stream()

@@ -47,6 +47,21 @@ class UsageIT {
         assertThat(result.stdout()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            document put $'m\\xfcller' body  | 2 | not valid UTF-8
+            document get $'\\xef\\xbf\\xbd'  | 1 | no cluster found
+            backup list . --json >/dev/full | 1 | cannot write to standard output
+            """)
+    void reportsInvalidBytesAndFailedOutput(String shellArguments, int expectedExitCode, String expectedMessage) {
+        var command = Commands.createTwinsiteCommand().directory(directory.toFile());
+        command.command(
+                "bash", "-c", "\"$0\" " + shellArguments, command.command().getFirst());
+
+        assertThat(Commands.runCommand(command).assertExitCode(expectedExitCode).stderr())
+                .contains(expectedMessage);
+    }
+
     @Test
     void namesPortInUse() throws IOException {
         try (var ports = PortRange.reserve();

@@ -1,0 +1,75 @@
+package io.twinsite.tools.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twinsite.tools.backup.RestoreReport.KeySample;
+import io.twinsite.tools.scan.PartitionScan;
+import io.twinsite.tools.scan.SiteScanner;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that a site was emptied or went backward since its last backup, and has not been restored. Within one history,
+ * a document disappears only through a delete, so only the partitions whose history has changed are compared.
+ */
+record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, String site) {
+    /** Returns null if no document is missing. */
+    @Nullable
+    MissingDocuments findMissingDocuments() throws IOException {
+        List<Integer> ids = directory.listIds();
+        Manifest reference = findReference(ids, manifest -> manifest.site().equals(site))
+                .or(() -> findReference(ids, _ -> true))
+                .orElse(null);
+        if (reference == null) {
+            return null;
+        }
+        Manifest.Contents contents = requireNonNull(reference.contents());
+        var reader = new BackupReader(directory, contents, scanner.getSource().getPartitionCount());
+        KeySample keys = scanner
+                .processPartitions(
+                        "comparing",
+                        partition -> reference.site().equals(site) && hasSameHistory(contents, partition)
+                                ? KeySample.EMPTY
+                                : findMissingKeys(reader, partition))
+                .stream()
+                .reduce(KeySample.EMPTY, KeySample::withSample);
+        return keys.count() == 0 ? null : new MissingDocuments(reference.id(), keys);
+    }
+
+    private Optional<Manifest> findReference(List<Integer> ids, Predicate<Manifest> filter) {
+        return ids.reversed().stream()
+                .flatMap(id -> directory.findManifest(id).stream())
+                .filter(manifest ->
+                        manifest.contents() != null && manifest.contents().missingDocuments() == null)
+                .filter(filter)
+                .findFirst();
+    }
+
+    private boolean hasSameHistory(Manifest.Contents contents, int partition) {
+        return contents.partitions().size() == scanner.getSource().getPartitionCount()
+                && scanner.getSource()
+                        .isCursorValid(
+                                partition, contents.partitions().get(partition).cursor());
+    }
+
+    private KeySample findMissingKeys(BackupReader reader, int partition) throws IOException {
+        if (!reader.listFiles(partition).stream()
+                .allMatch(file -> directory.isIntact(file, /* readsContent= */ true))) {
+            return KeySample.EMPTY;
+        }
+        PartitionScan scan = scanner.startScan(partition, null, null);
+        var join = new ScanJoin(scan);
+        var keys = new AtomicReference<>(KeySample.EMPTY);
+        reader.readDocuments(partition, document -> {
+            if (join.advanceScan(document.scanKey()) == null && !scan.isLost(document.getKey())) {
+                keys.updateAndGet(sample -> sample.withKey(document.getKey()));
+            }
+            scanner.countDocument();
+        });
+        return requireNonNull(keys.get());
+    }
+}

@@ -1,0 +1,43 @@
+package io.twinsite.tools.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.tools.load.WriteOutcome.Status;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BulkLoaderTest {
+    private static final String INPUT = """
+            {"key": "first", "body": 1}
+            {"key": "second", "body": 2}
+            """;
+
+    @ParameterizedTest
+    @CsvSource({"true, WRITTEN", "false, WRITTEN", "false, REJECTED"})
+    void reportsUnansweredAttemptInsteadOfSuccessOrSkip(boolean overwrite, Status retryStatus) throws IOException {
+        LoadResult result = loadRecords(overwrite, Status.AMBIGUOUS, Status.WRITTEN, retryStatus);
+
+        assertThat(result.skippedCount()).isZero();
+        assertThat(result.error()).contains("line 1", "key=first", "can still take effect");
+        assertThat(result.loadedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void namesLastLineThatWasSentAfterFailedWrite() throws IOException {
+        assertThat(loadRecords(true, Status.FAILED, Status.WRITTEN).error()).contains("line 1", "lines up to 2");
+    }
+
+    private static LoadResult loadRecords(boolean overwrite, Status... statuses) throws IOException {
+        var remaining = new ArrayDeque<>(List.of(statuses));
+        return new BulkLoader(
+                        _ -> CompletableFuture.completedFuture(new WriteOutcome(remaining.remove(), "")), overwrite)
+                .loadRecords(new RecordReader(new ByteArrayInputStream(INPUT.getBytes(UTF_8)), null), _ -> {});
+    }
+}
