@@ -302,11 +302,15 @@ paths:
     post:
       operationId: restoreConflict
       summary: Write a loser back at this site as a new write
-      description: Without If-Match, the document must still be at the winner's version.
+      description: Without If-Match, the document must still be at the winner's version. A key without a tombstone has the CAS 0.
       x-permission: administer
       parameters:
         - { name: id, in: path, required: true, schema: { type: string } }
         - { name: dry_run, in: query, schema: { type: boolean, default: false } }
+        - name: ignore_other_site
+          in: query
+          description: Skips the check that the other site has no newer write.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/IfMatch"
       responses:
         "200":
@@ -1016,6 +1020,10 @@ components:
       type: object
       properties:
         purged_count: { type: integer, format: int64 }
+        retained_count:
+          type: integer
+          format: int64
+          description: Matching records that stay, because a body is in transit, or a clock step or downtime makes them seem older.
     SitePlacement:
       type: object
       properties:

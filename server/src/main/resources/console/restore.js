@@ -82,7 +82,7 @@ export class RestorePanel {
     try {
       const { version } = await fetchLosslessJson(`/v1/conflicts/${encodeURIComponent(this.#conflict.id)}/restore`, {
         method: "POST",
-        headers: metadata === null ? {} : { "If-Match": `"${metadata.cas}"` },
+        headers: { "If-Match": `"${metadata?.cas ?? 0}"` },
       });
       const write = formatWrite({ version, deleted: this.#loserContent.deleted });
       const buttons = createDownloadButtons("replaced", content);

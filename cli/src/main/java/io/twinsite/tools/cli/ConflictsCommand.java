@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.ConflictExportLine.Summary;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ConflictRestoreResult;
 import io.twinsite.protocol.http.PurgeResult;
+import io.twinsite.protocol.http.TimeBound;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiRequest;
@@ -18,6 +19,7 @@ import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.report.ConflictPrinter;
 import io.twinsite.tools.report.DocumentPrinter;
 import io.twinsite.tools.terminal.CommandLines.SiteConverter;
+import io.twinsite.tools.terminal.Terminal;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -129,13 +131,14 @@ final class ConflictsCommand {
                     @Nullable
                     Path file,
             @Mixin CasOptions cas,
+            @Mixin OtherSiteOptions otherSite,
             @Mixin SiteOptions site,
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output)
             throws IOException {
         try (var client = site.connectToSite(clusterOptions)) {
             var preview = client.fetchJson(
-                    cas.addCondition(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id))
+                    cas.addCondition(otherSite.addParameter(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id)))
                             .setParameter("dry_run", true),
                     ConflictRestoreResult.class);
             var replaced = ReplacedDocument.fromPreview(preview, file);
@@ -143,7 +146,8 @@ final class ConflictsCommand {
                     + replaced.describeRetention());
             replaced.saveDocument();
             var result = client.fetchJson(
-                    replaced.addCondition(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id)), ConflictRestoreResult.class);
+                    replaced.addCondition(otherSite.addParameter(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id))),
+                    ConflictRestoreResult.class);
             output.printResult(
                     result,
                     DocumentPrinter.formatWrite("Restored the write", new WriteResult(result.version(), result.cas())));
@@ -167,6 +171,8 @@ final class ConflictsCommand {
                     String site,
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output) {
+        // An invalid time must fail before the prompt.
+        var _ = TimeBound.parse(until);
         try (var client = clusterOptions.connectToSiteOrAny(site)) {
             confirmation.confirmAction(
                     "This permanently removes the conflict records older than %s at %s. They hold the only copy of each losing write; `conflicts export` saves them."
@@ -176,6 +182,11 @@ final class ConflictsCommand {
                     .setParameter("scope", site == null ? "all" : "site");
             var result = client.fetchJson(request.setTimeout(PURGE_TIMEOUT), PurgeResult.class);
             output.printResult(result, "Records purged: " + result.purgedCount());
+            if (result.retainedCount() > 0) {
+                Terminal.printDiagnostic(
+                        "Records retained, because their bodies are in transit or a clock step or downtime makes them seem older: "
+                                + result.retainedCount());
+            }
         }
     }
 

@@ -55,6 +55,6 @@ record ReplacedDocument(
 
     /** Makes {@code request} fail if the document has changed since the preview. */
     ApiRequest addCondition(ApiRequest request) {
-        return preview.replaced() == null ? request : request.setHeader("If-Match", "\"" + preview.cas() + "\"");
+        return request.setHeader("If-Match", "\"" + preview.cas() + "\"");
     }
 }

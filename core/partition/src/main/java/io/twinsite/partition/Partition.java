@@ -20,11 +20,13 @@ import io.twinsite.partition.salvage.WriteSalvage;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Snapshots;
+import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.raft.Salvage;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.raft.StateMachine;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,10 +88,24 @@ public final class Partition implements StateMachine {
         return leader == null ? null : leader.getTransformer().startScan(write);
     }
 
+    /** Requests a read-index. Once it is confirmed, {@link #getQueries} sees everything committed before this call. */
+    public void confirmLeadership(ReadIndexCallback callback) {
+        if (isServing()) {
+            requireLeader().getReplies().confirmLeadership(callback);
+        } else {
+            callback.onReadIndex(false);
+        }
+    }
+
     /** Removes the conflict records that match {@code filter}, and answers with {@link Response.Purged}. */
     public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
+        purgeConflicts(filter, Duration.ZERO, callback);
+    }
+
+    /** Also retains the records that were added less than {@code minAge} ago, whatever their detection time says. */
+    public void purgeConflicts(ConflictFilter filter, Duration minAge, Consumer<Response> callback) {
         if (isServing()) {
-            requireLeader().getConflictPurger().purgeConflicts(filter, callback);
+            requireLeader().getConflictPurger().purgeConflicts(filter, minAge, callback);
         } else {
             callback.accept(Replies.NOT_LEADER);
         }

@@ -100,7 +100,7 @@ final class PartitionLeader {
                 conflicts.getWinners(),
                 resolver::resolveMutation));
 
-        conflictPurger = new ConflictPurger(state, replies, conflicts.getWinners());
+        conflictPurger = new ConflictPurger(state, replies, conflicts);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
         var firstHandshake = new FirstHandshake(state);
@@ -123,6 +123,10 @@ final class PartitionLeader {
 
     LeaderState getState() {
         return state;
+    }
+
+    Replies getReplies() {
+        return replies;
     }
 
     PartitionClock getClock() {

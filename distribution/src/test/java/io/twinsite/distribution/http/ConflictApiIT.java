@@ -15,6 +15,7 @@ import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ConflictRestoreResult;
+import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.MetadataJson;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
@@ -26,7 +27,9 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -272,6 +275,79 @@ class ConflictApiIT {
         assertThat(firstPage.conflicts()).extracting(ConflictJson::key).containsExactly("gap-2");
         assertThat(lastPage.conflicts()).extracting(ConflictJson::key).containsExactly("gap-3");
         assertThat(lastPage.notes()).singleElement().asString().startsWith("an earlier page lacks");
+    }
+
+    @Test
+    void partialPurgeIsAmbiguous() {
+        createConflicts(CLUSTER, List.of("partial-purge"), "older", "newer");
+        CLUSTER.getLink().cutLink();
+
+        var purge = ApiRequest.post(ApiPaths.CONFLICT_PURGE)
+                .setParameters(Map.of("key", "partial-purge", "until", "0s", "scope", "all"));
+        assertThat(assertProblem(east, purge, ProblemCode.AMBIGUOUS)).contains("leaders at west are unreachable");
+    }
+
+    @Test
+    void agesIgnoreWrongClockOfAnsweringNode() {
+        createConflicts(CLUSTER, List.of("recent"), "older", "newer");
+        CLUSTER.runTwinsite("node", "clock", "west-1", "--offset=60d").assertSuccess();
+        try (var node = ApiClient.forNode(CLUSTER.getClusterFile(), NodeName.parse("west-1"))) {
+            var purge = ApiRequest.post(ApiPaths.CONFLICT_PURGE).setParameters(Map.of("key", "recent", "until", "30d"));
+
+            assertThat(node.fetchJson(purge, PurgeResult.class).purgedCount()).isZero();
+            assertProblem(node, purge.setParameter("until", "-30d"), ProblemCode.INVALID_REQUEST);
+            assertThat(listConflicts(node, Map.of("key", "recent", "since", "1h")))
+                    .hasSize(1);
+        } finally {
+            CLUSTER.runTwinsite("node", "clock", "west-1", "--offset=0s").assertSuccess();
+            CLUSTER.waitUntilHealthy();
+        }
+    }
+
+    @Test
+    void leaderWithoutMajorityClaimsNeitherCompletenessNorAbsence() {
+        var explanation = west.fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, "a"), Explanation.class);
+        String leader = explanation.sites().getLast().leader();
+        List<ApiRequest> requests = List.of(
+                ApiRequest.get(ApiPaths.CONFLICTS).setParameters(Map.of("key", "a", "scope", "site")),
+                ApiRequest.get(ApiPaths.CONFLICT, "YQ.east.1"),
+                ApiRequest.get(ApiPaths.CONFLICT_FEED).setParameter("partitions", explanation.partition()),
+                ApiRequest.get(ApiPaths.CHANGES).setParameter("partitions", explanation.partition()));
+
+        try (var node = ApiClient.forNode(CLUSTER.getClusterFile(), NodeName.parse(leader))) {
+            node.fetchBytes(requests.getFirst());
+            Stream.of("west-1", "west-2", "west-3")
+                    .filter(name -> !name.equals(leader))
+                    .forEach(name -> CLUSTER.getNode(name).pause());
+
+            assertThat(requests.stream()
+                            .gather(Gatherers.mapConcurrent(
+                                    requests.size(),
+                                    request -> node.sendRequest(request).statusCode())))
+                    .containsOnly(ProblemCode.UNAVAILABLE.getHttpStatus());
+        }
+    }
+
+    @Test
+    void restoreRefusesWhileOtherSiteMayHaveNewerWrite() {
+        createConflicts(CLUSTER, List.of("in-transit"), "older", "newer");
+        var restore = ApiRequest.post(
+                ApiPaths.CONFLICT_RESTORE,
+                listConflicts(west, Map.of("key", "in-transit")).getFirst().id());
+        CLUSTER.runTwinsite("replication", "pause").assertSuccess();
+        try {
+            CLUSTER.putDocument("west", "in-transit", "newest");
+            assertThat(assertProblem(east, restore, ProblemCode.PRECONDITION_FAILED))
+                    .contains("west has a newer write");
+        } finally {
+            CLUSTER.runTwinsite("replication", "resume").assertSuccess();
+        }
+        CLUSTER.waitForDocument("east", "in-transit", "newest");
+
+        CLUSTER.getLink().cutLink();
+        assertProblem(west, restore.setHeader("If-Match", "*"), ProblemCode.UNAVAILABLE);
+        west.fetchBytes(restore.setParameter("ignore_other_site", true));
+        assertThat(CLUSTER.getDocument("west", "in-transit")).isEqualTo("older");
     }
 
     private List<ConflictExportLine> exportConflicts(Map<String, String> filter) {

@@ -10,6 +10,8 @@ import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ChangeJson;
+import io.twinsite.protocol.http.ConflictPage;
+import io.twinsite.protocol.http.ConflictRestoreResult;
 import io.twinsite.protocol.http.Problem;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.ToolException;
@@ -35,6 +37,30 @@ class ExpiredCursorIT {
             "--set=tombstone_retention=1s",
             "--set=wal_size=8MiB",
             "--set=wal_segment_size=2MiB");
+
+    @Test
+    void conflictRestoreNeedsCasZeroOnceLaterDeleteIsPurged() {
+        ApiClient client = CLUSTER.getClient("west");
+        ApiAssertions.createConflicts(CLUSTER, List.of("restored"), "older", "newer");
+        String id = client.fetchJson(
+                        ApiRequest.get(ApiPaths.CONFLICTS).setParameter("key", "restored"), ConflictPage.class)
+                .conflicts()
+                .getFirst()
+                .id();
+        client.fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, "restored"));
+        Conditions.waitUntilAsserted(() -> ApiAssertions.assertProblem(
+                client, ApiRequest.get(ApiPaths.METADATA, "restored"), ProblemCode.NOT_FOUND));
+        var restore = ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id).setParameter("dry_run", true);
+
+        ApiAssertions.assertProblem(client, restore, ProblemCode.PRECONDITION_FAILED);
+        for (String condition : List.of("*", "\"12345\"")) {
+            ApiAssertions.assertProblem(
+                    client, restore.setHeader("If-Match", condition), ProblemCode.PRECONDITION_FAILED);
+        }
+        assertThat(client.fetchJson(restore.setHeader("If-Match", "\"0\""), ConflictRestoreResult.class)
+                        .replaced())
+                .isNull();
+    }
 
     @Test
     void refusesCursorBeforePurgedDeleteOnceRingHasLostIt() {

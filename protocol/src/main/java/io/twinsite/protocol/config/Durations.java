@@ -22,6 +22,10 @@ public final class Durations {
 
     /** Parses a possibly negative duration, or throws {@link IllegalArgumentException}. */
     public static Duration parse(String text) {
+        if (text.endsWith("M")) {
+            throw new IllegalArgumentException(
+                    "duration has the ambiguous unit M; use m for minutes or d for days: value=" + text);
+        }
         boolean isNegative = text.startsWith("-");
         long nanos = UNITS.parse(isNegative || text.startsWith("+") ? text.substring(1) : text);
         return Duration.ofNanos(isNegative ? -nanos : nanos);

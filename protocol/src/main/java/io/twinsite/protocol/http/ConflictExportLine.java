@@ -11,7 +11,8 @@ public record ConflictExportLine(
     /**
      * Declares what the export holds and what it lacks.
      *
-     * @param complete false if a site was unreachable or may have lost records; {@code notes} then says which
+     * @param complete false if a site was unreachable or may have lost records, or if bodies are in transit; {@code notes}
+     *     then says which
      * @param reachedAllPartitions whether the export holds every record that the queried sites still have
      */
     public record Summary(

@@ -20,7 +20,7 @@ class TextFormsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "40", "ms", "4 s", "1e3s", "5y", "999999999d"})
+    @ValueSource(strings = {"", "40", "ms", "4 s", "1e3s", "5y", "6M", "999999999d"})
     void rejectsMalformedDuration(String text) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Durations.parse(text))

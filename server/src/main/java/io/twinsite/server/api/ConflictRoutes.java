@@ -2,33 +2,37 @@ package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.ConflictRecord;
-import io.twinsite.model.NodeClock;
+import io.twinsite.model.HybridClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ConflictFilter;
-import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
+import io.twinsite.protocol.http.TimeBound;
 import io.twinsite.server.conflict.ConflictCursor;
 import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.conflict.ConflictQuery;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Parameters;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
-import java.time.DateTimeException;
-import java.time.OffsetDateTime;
+import io.twinsite.server.shard.ShardGroup;
+import io.twinsite.shard.clock.SiteClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The endpoints that list, export and purge conflict records. */
@@ -36,12 +40,12 @@ final class ConflictRoutes {
     private static final String[] FILTER_PARAMETERS = {"key", "key_prefix", "origin", "since", "until", "scope"};
 
     private final Site localSite;
-    private final NodeClock clock;
+    private final ShardGroup shards;
     private final ConflictLog conflictLog;
 
-    ConflictRoutes(Site localSite, NodeClock clock, ConflictLog conflictLog) {
+    ConflictRoutes(Site localSite, ShardGroup shards, ConflictLog conflictLog) {
         this.localSite = localSite;
-        this.clock = clock;
+        this.shards = shards;
         this.conflictLog = conflictLog;
     }
 
@@ -67,7 +71,7 @@ final class ConflictRoutes {
 
     private ApiResponse listConflicts(ApiRequest request) {
         Parameters parameters = request.parameters();
-        ConflictQuery query = parseQuery(parameters, "all", "site");
+        ConflictQuery query = parseQuery(parameters, this::readRunningMillis, "all", "site");
         Optional<ConflictCursor> cursor = parameters.findValue("cursor", ConflictCursor::parse);
         ConflictLog.Page page = conflictLog.readPage(
                 query,
@@ -98,7 +102,7 @@ final class ConflictRoutes {
     }
 
     private ApiResponse exportConflicts(ApiRequest request) {
-        ConflictQuery query = parseQuery(request.parameters(), "all", "site");
+        ConflictQuery query = parseQuery(request.parameters(), this::readRunningMillis, "all", "site");
         return ApiResponse.ofJsonLines(stream -> {
             var countsByBodyState = new EnumMap<ConflictRecord.BodyState, Long>(ConflictRecord.BodyState.class);
             conflictLog.scanConflicts(query, conflicts -> {
@@ -127,52 +131,72 @@ final class ConflictRoutes {
                             JsonViews.formatTime(range.untilMillis()),
                             range.recordCount())));
         }
+        long pendingBodyCount = countsByBodyState.getOrDefault(ConflictRecord.BodyState.PENDING, 0L);
+        var notes = new ArrayList<>(query.getNotes());
+        if (pendingBodyCount > 0) {
+            notes.add(
+                    "losers' bodies have yet to cross the link; export again once the backlog has drained: pending_body_count="
+                            + pendingBodyCount);
+        }
         return new ConflictExportLine.Summary(
-                query.getNotes().isEmpty(),
+                notes.isEmpty(),
                 query.describeUnreachablePartitions().isEmpty(),
                 countsByBodyState.values().stream().mapToLong(Long::longValue).sum(),
                 countsByBodyState.getOrDefault(ConflictRecord.BodyState.DISCARDED, 0L),
-                countsByBodyState.getOrDefault(ConflictRecord.BodyState.PENDING, 0L),
+                pendingBodyCount,
                 purgedRanges,
-                query.getNotes());
+                notes);
     }
 
     private ApiResponse purgeConflicts(ApiRequest request) {
-        if (request.parameters().findValue("until", Function.identity()).isEmpty()) {
-            throw ApiException.ofInvalidRequest("a purge needs the parameter until; until=0s purges up to now");
-        }
-        ConflictQuery query = parseQuery(request.parameters(), "site", "all");
-        long purgedCount = conflictLog.purgeConflicts(query);
+        TimeBound until = request.parameters()
+                .findValue("until", TimeBound::parse)
+                .orElseThrow(() ->
+                        ApiException.ofInvalidRequest("a purge needs the parameter until; until=0s purges up to now"));
+        ConflictQuery query = parseQuery(request.parameters(), this::readPurgeMillis, "site", "all");
+        PurgeResult result =
+                conflictLog.purgeConflicts(query, until instanceof TimeBound.Age age ? age.duration() : Duration.ZERO);
         if (!query.getNotes().isEmpty()) {
+            // Even a leader that did not answer may have removed records.
             throw new ApiException(
-                    ProblemCode.UNAVAILABLE,
+                    ProblemCode.AMBIGUOUS,
                     "the purge is incomplete and can be repeated: purged_count=%d; %s"
-                            .formatted(purgedCount, String.join("; ", query.getNotes())));
+                            .formatted(result.purgedCount(), String.join("; ", query.getNotes())));
         }
-        return ApiResponse.ofJson(new PurgeResult(purgedCount));
+        return ApiResponse.ofJson(result);
     }
 
-    /** The first of {@code scopes} is the default. */
-    private ConflictQuery parseQuery(Parameters parameters, String... scopes) {
+    /** The first of {@code scopes} is the default. Ages count back from {@code nowMillis}. */
+    private ConflictQuery parseQuery(Parameters parameters, LongSupplier nowMillis, String... scopes) {
+        Function<String, Long> timeParser = text -> TimeBound.parse(text).toEpochMillis(nowMillis);
         var filter = new ConflictFilter(
                 parameters.findKey("key").orElse(null),
                 parameters.findKey("key_prefix").orElse(null),
                 parameters.findValue("origin", Site::fromName).orElse(null),
-                parameters.findValue("since", this::parseTime).orElse(0L),
-                parameters.findValue("until", this::parseTime).orElse(Long.MAX_VALUE));
+                parameters.findValue("since", timeParser).orElse(0L),
+                parameters.findValue("until", timeParser).orElse(Long.MAX_VALUE));
         boolean includesBothSites = parameters.getChoice("scope", scopes).equals("all");
         return new ConflictQuery(filter, includesBothSites ? List.of(Site.values()) : List.of(localSite));
     }
 
-    private long parseTime(String text) {
-        try {
-            return text.contains(":")
-                    ? OffsetDateTime.parse(text).toInstant().toEpochMilli()
-                    : clock.getWallMillis() - Durations.parse(text).toMillis();
-        } catch (DateTimeException | ArithmeticException | IllegalArgumentException exception) {
-            throw new IllegalArgumentException(
-                    "expected an RFC 3339 time such as 2027-01-08T12:00:00Z, or an age such as 15m: value=" + text,
-                    exception);
+    // The node's wall clock may be wrong; the running time follows the site's.
+    private long readRunningMillis() {
+        return readClockMillis(SiteClock::getNanos);
+    }
+
+    private long readPurgeMillis() {
+        long purgeMillis = readClockMillis(SiteClock::getPurgeNanos);
+        if (purgeMillis == 0) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "a purge by age needs both sites' times, but this site's clocks disagree or the other site's time"
+                            + " is unknown; correct that, or pass an RFC 3339 time: site=" + localSite.getName());
         }
+        return purgeMillis;
+    }
+
+    private long readClockMillis(ToLongFunction<SiteClock> nanosReader) {
+        return HybridClock.toEpochMillis(
+                Blocking.awaitResult(shards.callShard(0, shard -> nanosReader.applyAsLong(shard.getSiteClock()))));
     }
 }

@@ -5,11 +5,13 @@ import io.twinsite.model.Site;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.server.conflict.NodeConflicts.FindResult;
 import io.twinsite.server.conflict.NodeConflicts.ListQuery;
 import io.twinsite.server.conflict.NodeConflicts.ListResult;
 import io.twinsite.server.conflict.NodeConflicts.PurgeCount;
 import io.twinsite.server.conflict.NodeConflicts.PurgeHistory;
+import io.twinsite.server.conflict.NodeConflicts.PurgeQuery;
 import io.twinsite.server.conflict.NodeConflicts.Selection;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -44,7 +47,7 @@ public final class ConflictLog {
     private final Semaphore mergePermits = new Semaphore(MAX_CONCURRENT_MERGES, true);
     private final Procedure<ListQuery, ListResult> listProcedure;
     private final Procedure<ConflictId, FindResult> findProcedure;
-    private final Procedure<Selection, PurgeCount> purgeProcedure;
+    private final Procedure<PurgeQuery, PurgeCount> purgeProcedure;
     private final Procedure<Selection, PurgeHistory> purgeHistoryProcedure;
 
     /** One page of records; {@code nextCursor} is null on the last page. */
@@ -58,7 +61,7 @@ public final class ConflictLog {
         findProcedure =
                 new Procedure<>(services, "conflict.find", ConflictId.class, FindResult.class, local::findConflict);
         purgeProcedure =
-                new Procedure<>(services, "conflict.purge", Selection.class, PurgeCount.class, local::purgeConflicts);
+                new Procedure<>(services, "conflict.purge", PurgeQuery.class, PurgeCount.class, local::purgeConflicts);
         purgeHistoryProcedure = new Procedure<>(
                 services, "conflict.list_purges", Selection.class, PurgeHistory.class, local::listPurgedRanges);
     }
@@ -110,21 +113,31 @@ public final class ConflictLog {
                 .conflict());
     }
 
-    /** Returns the number of records removed. */
-    public long purgeConflicts(ConflictQuery query) {
-        return Blocking.mapConcurrently(
-                        query.getSites(), site -> callSelectedLeaders(query, site, purgeProcedure, PURGE_POLICY))
+    /** Removes the matching records, except those younger than {@code minAge} and those whose body is in transit. */
+    public PurgeResult purgeConflicts(ConflictQuery query, Duration minAge) {
+        Function<List<Integer>, PurgeQuery> argumentFactory =
+                partitions -> new PurgeQuery(partitions, query.getFilter(), minAge.toMillis());
+        List<PurgeCount> counts = Blocking.mapConcurrently(
+                        query.getSites(),
+                        site -> callSelectedLeaders(query, site, purgeProcedure, argumentFactory, PURGE_POLICY))
                 .stream()
                 .flatMap(List::stream)
-                .mapToLong(PurgeCount::recordCount)
-                .sum();
+                .toList();
+        return new PurgeResult(
+                counts.stream().mapToLong(PurgeCount::recordCount).sum(),
+                counts.stream().mapToLong(PurgeCount::retainedCount).sum());
     }
 
     /** Returns the time ranges in which a purge at {@code site} may have removed records that match {@code query}. */
     public List<PurgedRange> listPurgedRanges(ConflictQuery query, Site site) {
-        return NodeConflicts.mergeOverlappingRanges(
-                callSelectedLeaders(query, site, purgeHistoryProcedure, Policy.QUERY).stream()
-                        .flatMap(history -> history.ranges().stream()));
+        return NodeConflicts.mergeOverlappingRanges(callSelectedLeaders(
+                        query,
+                        site,
+                        purgeHistoryProcedure,
+                        partitions -> new Selection(partitions, query.getFilter()),
+                        Policy.QUERY)
+                .stream()
+                .flatMap(history -> history.ranges().stream()));
     }
 
     private void scanPartition(
@@ -200,11 +213,14 @@ public final class ConflictLog {
                 .toList();
     }
 
-    private <R extends LeaderRouter.PartialResult> List<R> callSelectedLeaders(
-            ConflictQuery query, Site site, Procedure<Selection, R> procedure, Policy policy) {
+    private <A, R extends LeaderRouter.PartialResult> List<R> callSelectedLeaders(
+            ConflictQuery query,
+            Site site,
+            Procedure<A, R> procedure,
+            Function<List<Integer>, A> argumentFactory,
+            Policy policy) {
         List<Integer> partitions = query.excludeMissingPartitions(site, selectPartitions(query.getFilter()));
-        SiteResults<R> results = router.callLeaders(
-                site, partitions, procedure, ledPartitions -> new Selection(ledPartitions, query.getFilter()), policy);
+        SiteResults<R> results = router.callLeaders(site, partitions, procedure, argumentFactory, policy);
         query.recordMissingPartitions(results);
         return results.results();
     }

@@ -29,6 +29,9 @@ final class NodeConflicts {
 
     record Selection(List<Integer> partitions, ConflictFilter filter) {}
 
+    /** Extends the wire format of {@link Selection}. */
+    record PurgeQuery(List<Integer> partitions, ConflictFilter filter, long minAgeMillis) {}
+
     record ListQuery(Selection selection, byte @Nullable [] cursor, int limit) {}
 
     /** {@code lossMillis} is the latest {@link PartitionQueries#getConflictLogLossMillis} of the partitions. */
@@ -37,7 +40,8 @@ final class NodeConflicts {
 
     record FindResult(@Nullable ConflictRecord conflict) {}
 
-    record PurgeCount(List<Integer> partitions, long recordCount) implements LeaderRouter.PartialResult {}
+    record PurgeCount(List<Integer> partitions, long recordCount, long retainedCount)
+            implements LeaderRouter.PartialResult {}
 
     record PurgeHistory(List<Integer> partitions, List<PurgedRange> ranges) implements LeaderRouter.PartialResult {}
 
@@ -50,7 +54,7 @@ final class NodeConflicts {
         List<Integer> partitions = query.selection().partitions();
         int readLimit = ConflictMerger.computeReadLimit(query.limit(), 1.0 / partitions.size());
         var lossMillis = new LongAccumulator(Math::max, 0);
-        var runs = replicas.queryLeaders(partitions, (partition, queries) -> {
+        var runs = replicas.queryLeaders(replicas.confirmLeaders(partitions), (partition, queries) -> {
             lossMillis.accumulate(queries.getConflictLogLossMillis());
             return readRun(query, partition, queries, query.cursor(), readLimit);
         });
@@ -60,31 +64,34 @@ final class NodeConflicts {
     }
 
     FindResult findConflict(ConflictId id) {
+        int partition = router.getPartition(id.key());
+        replicas.confirmLeaders(List.of(partition));
         return replicas.queryLeader(
-                router.getPartition(id.key()),
-                queries -> new FindResult(queries.findConflict(id.key(), id.loserVersion())));
+                partition, queries -> new FindResult(queries.findConflict(id.key(), id.loserVersion())));
     }
 
-    PurgeCount purgeConflicts(Selection selection) {
-        var responses = replicas.visitLeaders(selection.partitions(), (_, replica) -> {
+    PurgeCount purgeConflicts(PurgeQuery query) {
+        var responses = replicas.visitLeaders(query.partitions(), (_, replica) -> {
             var response = new CompletableFuture<Response>();
-            replica.purgeConflicts(selection.filter(), response::complete);
+            replica.purgeConflicts(query.filter(), Duration.ofMillis(query.minAgeMillis()), response::complete);
             return response;
         });
         var purgedPartitions = new ArrayList<Integer>();
         long recordCount = 0;
+        long retainedCount = 0;
         for (var response : responses.entrySet()) {
             if (Blocking.awaitResult(response.getValue()) instanceof Response.Purged purged) {
                 purgedPartitions.add(response.getKey());
                 recordCount += purged.recordCount();
+                retainedCount += purged.retainedCount();
             }
         }
-        return new PurgeCount(purgedPartitions, recordCount);
+        return new PurgeCount(purgedPartitions, recordCount, retainedCount);
     }
 
     PurgeHistory listPurgedRanges(Selection selection) {
-        var rangesByPartition =
-                replicas.queryLeaders(selection.partitions(), (_, queries) -> queries.listPurgedRanges());
+        var rangesByPartition = replicas.queryLeaders(
+                replicas.confirmLeaders(selection.partitions()), (_, queries) -> queries.listPurgedRanges());
         var ranges = rangesByPartition.values().stream()
                 .flatMap(List::stream)
                 .filter(range -> range.sinceMillis() < selection.filter().untilMillis()

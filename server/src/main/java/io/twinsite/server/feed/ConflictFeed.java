@@ -58,14 +58,14 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
 
     @Override
     public LeaderRouter.SiteResults<Pages> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, LeaderRouter.Policy policy) {
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode) {
         int limit = Math.clamp(MAX_RECORDS_PER_POLL / Math.max(1, partitions.size()), 1, MAX_RECORDS_PER_PAGE);
         return router.callLeaders(
                 router.getLocalSite(),
                 partitions,
                 procedure,
-                ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit),
-                policy);
+                ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit, mode.allowsStaleRead()),
+                mode.policy());
     }
 
     // Conflicts are rare, so only the full polls look for new ones.
@@ -106,7 +106,7 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
 
     private static Pages readLocally(LocalReplicas replicas, FeedQuery query) {
         Map<Integer, Page> pages = replicas.queryLeaders(
-                query.partitions(),
+                query.selectReadablePartitions(replicas),
                 (partition, queries) -> omitLargeContents(
                         queries.readConflictFeed(query.cursors().get(partition), query.limit())));
         return new Pages(List.copyOf(pages.keySet()), query.selectAdvancedPages(pages));

@@ -4,7 +4,6 @@ import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
@@ -27,8 +26,8 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     @Override
     public SiteResults<FeedReader.Result> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, Policy policy) {
-        return requireValidCursors(reader.readPages(partitions, cursors, policy));
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode) {
+        return requireValidCursors(reader.readPages(partitions, cursors, mode));
     }
 
     @Override

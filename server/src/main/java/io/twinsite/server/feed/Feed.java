@@ -17,7 +17,7 @@ interface Feed<P extends FeedPage> {
     }
 
     LeaderRouter.SiteResults<? extends Result<P>> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, LeaderRouter.Policy policy);
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode);
 
     /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
     boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);

@@ -49,22 +49,23 @@ final class FeedReader {
     }
 
     LeaderRouter.SiteResults<Result> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, LeaderRouter.Policy policy) {
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode) {
         int limit = Math.min(MAX_CHANGES_PER_PAGE, MAX_CHANGES_PER_POLL / Math.max(1, partitions.size()));
         return router.callLeaders(
                 router.getLocalSite(),
                 partitions,
                 procedure,
-                ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit),
-                policy);
+                ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit, mode.allowsStaleRead()),
+                mode.policy());
     }
 
     private Result readLocally(LocalReplicas replicas, FeedQuery query) {
-        SortedMap<Integer, ChangePage> pages = replicas.queryLeaders(query.partitions(), (partition, queries) -> {
-            sequenceViews.setRelease(partition, queries.getChangeSequenceView());
-            ChangeCursor cursor = query.cursors().get(partition);
-            return queries.readChanges(cursor == null ? queries.getEndCursor() : cursor, query.limit());
-        });
+        SortedMap<Integer, ChangePage> pages =
+                replicas.queryLeaders(query.selectReadablePartitions(replicas), (partition, queries) -> {
+                    sequenceViews.setRelease(partition, queries.getChangeSequenceView());
+                    ChangeCursor cursor = query.cursors().get(partition);
+                    return queries.readChanges(cursor == null ? queries.getEndCursor() : cursor, query.limit());
+                });
         return new Result(List.copyOf(pages.keySet()), query.selectAdvancedPages(pages));
     }
 }

@@ -5,7 +5,6 @@ import io.twinsite.partition.api.FeedPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
-import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
@@ -22,8 +21,6 @@ import java.util.function.BooleanSupplier;
 
 /** Streams one feed response. It polls only as fast as the client reads, so a slow client costs no memory. */
 final class FeedSession<P extends FeedPage> {
-    // A partition without a leader must not delay the others; the next poll includes it again.
-    private static final Policy FOLLOW_POLICY = new Policy(Duration.ZERO, Policy.QUERY.callTimeout(), true);
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
     private static final long MAX_POLL_INTERVAL_MILLIS = 200;
 
@@ -83,9 +80,9 @@ final class FeedSession<P extends FeedPage> {
 
     private SiteResults<? extends Feed.Result<P>> pollPartitions() {
         if (request.follow() && cursors.keySet().containsAll(partitions)) {
-            return feed.readPages(selectPartitionsToPoll(), cursors, FOLLOW_POLICY);
+            return feed.readPages(selectPartitionsToPoll(), cursors, PollMode.FOLLOW);
         }
-        var results = feed.readPages(partitions, cursors, Policy.QUERY);
+        var results = feed.readPages(partitions, cursors, PollMode.LINEARIZABLE);
         results.describeMissingPartitions().ifPresent(description -> {
             throw new ApiException(ProblemCode.UNAVAILABLE, description);
         });

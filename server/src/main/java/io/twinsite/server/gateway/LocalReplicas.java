@@ -39,6 +39,7 @@ public final class LocalReplicas {
     private static final long TIME_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final Duration REPAIR_RETRY_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_REPAIR_ATTEMPTS = 100;
+    private static final Duration READ_INDEX_TIMEOUT = Duration.ofSeconds(3);
 
     private final NodeServices services;
     private final List<Semaphore> shardPermits;
@@ -73,6 +74,27 @@ public final class LocalReplicas {
      */
     public <T> T queryLeader(int partition, Function<PartitionQueries, T> query) {
         return readLeader(partition, replica -> query.apply(replica.getQueries()));
+    }
+
+    /**
+     * Returns those of {@code partitions} whose leadership a read-index confirms, which must be at least one. A deposed
+     * leader believes that it leads until it hears of its successor, so a query that claims completeness or absence
+     * must follow this call.
+     */
+    public List<Integer> confirmLeaders(List<Integer> partitions) {
+        var confirmations = visitReplicas(partitions, LocalReplicas::canAnswerQueries, (_, _, replica) -> {
+            var confirmation = new CompletableFuture<Boolean>();
+            replica.confirmLeadership(confirmation::complete);
+            return confirmation;
+        });
+        Blocking.awaitCompletion(
+                CompletableFuture.allOf(confirmations.values().toArray(CompletableFuture<?>[]::new)),
+                READ_INDEX_TIMEOUT);
+        confirmations.values().removeIf(confirmation -> !confirmation.getNow(false));
+        if (confirmations.isEmpty()) {
+            throw new NotLeaderException();
+        }
+        return List.copyOf(confirmations.keySet());
     }
 
     /** Like {@link #queryLeader}, for one step of a long scan, whose time counts against the maintenance slice. */

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -27,7 +28,9 @@ final class ResponseWriter {
     /** Returns whether the connection can carry another request. */
     boolean writeResponse(HttpRequest request, ApiResponse response) {
         int bodyBytes = response.body().length;
-        if (!account.tryReserve(bodyBytes)) {
+        if (reportsEffect(request, response)) {
+            account.reserveBytes(bodyBytes);
+        } else if (!account.tryReserve(bodyBytes)) {
             response.onWritten().run();
             var overload = new ApiException(ProblemCode.OVERLOADED, account.describeExhaustion(bodyBytes));
             return writeResponse(request, ApiResponse.ofProblem(overload));
@@ -41,6 +44,13 @@ final class ResponseWriter {
             account.releaseBytes(bodyBytes);
             response.onWritten().run();
         }
+    }
+
+    // 503 promises that the request had no effect. A handler whose write has a large response bounds those itself.
+    private static boolean reportsEffect(HttpRequest request, ApiResponse response) {
+        return !request.method().equals(HttpMethod.GET)
+                && !request.method().equals(HttpMethod.HEAD)
+                && response.status().codeClass() == HttpStatusClass.SUCCESS;
     }
 
     private boolean writeWholeBody(HttpRequest request, ApiResponse response) {

@@ -114,6 +114,11 @@ class HttpServerTest {
     }
 
     @Test
+    void neverAnswersCompletedWriteAsOverloaded() throws IOException {
+        assertThat(exchange(formatHead("POST /large", Role.ADMIN, CLOSE))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void timesOutStalledUploadAndReleasesItsBudget() throws IOException {
         startServer(SHORT_TIMEOUT);
         String request = formatPut(BUFFER_BYTES);
@@ -137,6 +142,11 @@ class HttpServerTest {
 
     private void startServer(Duration transferTimeout) {
         List<Route> routes = List.of(
+                new Route(
+                        HttpMethod.POST,
+                        "/large",
+                        Permission.ADMINISTER,
+                        _ -> ApiResponse.ofBytes("text/plain", new byte[BUFFER_BYTES + 1])),
                 new Route(
                         HttpMethod.GET,
                         "/keys/{key}",

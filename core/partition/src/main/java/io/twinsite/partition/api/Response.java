@@ -37,8 +37,8 @@ public sealed interface Response {
     /** A committed release. */
     record Unlocked() implements Response {}
 
-    /** A committed purge of conflict records. */
-    record Purged(long recordCount) implements Response {}
+    /** A committed purge of conflict records. {@code retainedCount} records matched, but must not be removed yet. */
+    record Purged(long recordCount, long retainedCount) implements Response {}
 
     /**
      * A request that did not succeed.

@@ -7,6 +7,7 @@ import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.state.HeaderField;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,32 +17,38 @@ public final class ConflictPurger {
     private final LeaderState state;
     private final Replies replies;
     private final WinnerStore winners;
+    private final ConflictAges ages;
     private final List<Consumer<Response>> waitingCallbacks = new ArrayList<>();
     private final VerdictFloors verdictFloors;
     private boolean isRetentionPurgeRunning;
 
-    public ConflictPurger(LeaderState state, Replies replies, WinnerStore winners) {
+    public ConflictPurger(LeaderState state, Replies replies, ConflictWriter conflicts) {
         this.state = state;
         this.replies = replies;
-        this.winners = winners;
+        this.winners = conflicts.getWinners();
+        this.ages = conflicts.getAges();
         this.verdictFloors = new VerdictFloors(state);
     }
 
-    public void purgeConflicts(ConflictFilter filter, Consumer<Response> callback) {
+    public void purgeConflicts(ConflictFilter filter, Duration minAge, Consumer<Response> callback) {
         waitingCallbacks.add(callback);
         // Without the read-index, a deposed leader could report that nothing matches.
         replies.confirmLeadership(isConfirmed -> {
             if (isConfirmed) {
-                startPurge(filter, purge -> {
-                    waitingCallbacks.remove(callback);
-                    replies.sendAfterCommit(callback, new Response.Purged(purge.getPurgedCount()));
-                });
+                ages.computeCutoff(
+                        minAge,
+                        cutoffMillis -> startPurge(filter, cutoffMillis, purge -> {
+                            waitingCallbacks.remove(callback);
+                            replies.sendAfterCommit(
+                                    callback, new Response.Purged(purge.getPurgedCount(), purge.getRetainedCount()));
+                        }));
             }
         });
     }
 
     public void purgeExpiredConflicts() {
         verdictFloors.mergeExpiredFloors();
+        ages.refreshClockReading();
         var retention = state.getContext().getSettings().conflictRetention();
         if (retention == null || isRetentionPurgeRunning || state.getValue(HeaderField.CONFLICT_COUNT) == 0) {
             return;
@@ -49,8 +56,13 @@ public final class ConflictPurger {
         isRetentionPurgeRunning = true;
         long nowMillis =
                 HybridClock.toEpochMillis(state.getContext().getSiteTime().getPurgeNanos());
-        long untilMillis = Math.max(0, nowMillis - retention.toMillis());
-        startPurge(new ConflictFilter(null, null, null, 0, untilMillis), unused -> isRetentionPurgeRunning = false);
+        ages.computeCutoff(retention, cutoffMillis -> {
+            long untilMillis = Math.max(0, Math.min(cutoffMillis, nowMillis - retention.toMillis()));
+            startPurge(
+                    new ConflictFilter(null, null, null, 0, untilMillis),
+                    untilMillis,
+                    unused -> isRetentionPurgeRunning = false);
+        });
     }
 
     /** Answers the unfinished purges, because the leadership has ended. */
@@ -59,7 +71,7 @@ public final class ConflictPurger {
         waitingCallbacks.clear();
     }
 
-    private void startPurge(ConflictFilter filter, Consumer<ConflictPurge> onFinished) {
-        new BatchTask(state, new ConflictPurge(state, winners, filter, onFinished)).start();
+    private void startPurge(ConflictFilter filter, long cutoffMillis, Consumer<ConflictPurge> onFinished) {
+        new BatchTask(state, new ConflictPurge(state, winners, filter, cutoffMillis, onFinished)).start();
     }
 }

@@ -17,10 +17,16 @@ public final class ConflictWriter {
 
     private final LeaderState state;
     private final WinnerStore winners;
+    private final ConflictAges ages;
 
     public ConflictWriter(LeaderState state) {
         this.state = state;
         this.winners = new WinnerStore(state);
+        this.ages = new ConflictAges(state);
+    }
+
+    ConflictAges getAges() {
+        return ages;
     }
 
     public WinnerStore getWinners() {
@@ -54,6 +60,7 @@ public final class ConflictWriter {
     public void addRecord(ConflictRecord conflict) {
         byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
         long sequence = state.incrementSequence(HeaderField.CONFLICTS_LOST);
+        ages.registerRecord(sequence, conflict.detectedMillis());
         var stored = winners.isEnabled()
                 ? addReferences(id, conflict, sequence)
                 : new StoredConflict(conflict, ConflictReferences.NONE);

@@ -10,7 +10,7 @@ public enum Table {
     CONFLICTS_BY_SEQUENCE(10),
     /** The contents of conflict winners and their reference counts, from cluster version 2. */
     CONFLICT_WINNERS(11),
-    /** One record that lists the purged ranges of the conflict log. */
+    /** One record that lists the purged ranges of the conflict log; from cluster version 3, also its clock offsets. */
     PURGED_RANGES(2),
     /** Document key to the state of its lock and queue. */
     LOCKS(3),

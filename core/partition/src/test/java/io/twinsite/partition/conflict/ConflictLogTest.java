@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.testing.Reply;
+import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConflictLogTest {
     private static final List<String> KEYS_BY_TIME = List.of("b", "ab", "a\0", "a", "c", "a");
@@ -111,6 +115,36 @@ class ConflictLogTest {
         west.runFor(Duration.ofSeconds(50));
 
         assertThat(listKeys(ConflictFilter.ALL)).isEqualTo(KEYS_BY_TIME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void retentionCountsFromDetectionDespiteClockCorrection(int idleDays) {
+        var retention = RETENTION.plusDays(idleDays);
+        var site = new TestSite(Site.WEST, TestSite.SETTINGS.withRetentions(RETENTION, retention));
+        site.stepWallClocks(Duration.ofDays(-100));
+        recordLossToHolder(site);
+        site.stepWallClocks(Duration.ofDays(100));
+        site.failOver(0);
+        for (int day = 0; day < idleDays; day++) {
+            site.advanceClocks(Duration.ofDays(1).minusSeconds(1));
+            site.runFor(Duration.ofSeconds(1));
+        }
+
+        site.runFor(Duration.ofSeconds(40));
+        assertThat(site.listConflicts()).hasSize(1);
+
+        site.restartReplicas();
+        site.runFor(RETENTION.multipliedBy(2));
+        assertThat(site.listConflicts()).isEmpty();
+    }
+
+    private static void recordLossToHolder(TestSite site) {
+        var key = Key.of("locked");
+        site.putDocument(key, "initial");
+        long token = site.lockDocument(key);
+        site.executeRequest(Requests.createPut(key, "loser"));
+        site.executeRequest(Requests.createPut(key, "holder", Condition.ofCas(token)));
     }
 
     private ConflictFilter createTimeFilter(long sinceOffsetMillis, long untilOffsetMillis) {

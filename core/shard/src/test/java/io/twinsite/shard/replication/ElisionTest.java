@@ -1,12 +1,16 @@
 package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.Response;
 import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -34,6 +38,32 @@ class ElisionTest {
         assertThat(pair.west.getStatus().changeSequence())
                 .as("east-3 is applied through east-4")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void purgeRetainsRecordsUntilTheirBodiesArrive() {
+        var pair = new PartitionPair(1, PartitionPair.STORE_SETTINGS, PartitionPair.ALWAYS_ELIDING);
+        writeConflictingBacklog(pair);
+        pair.setLinkStalled(false);
+        for (int turn = 0; turn < 10_000 && pair.west.listConflicts().isEmpty(); turn++) {
+            pair.advanceTime(Duration.ofMillis(20));
+        }
+        pair.setLinkStalled(true);
+        assertThat(pair.west.listConflicts())
+                .extracting(ConflictRecord::bodyState)
+                .containsExactly(BodyState.PENDING, BodyState.PENDING);
+
+        var responses = new ArrayList<Response>();
+        pair.west.getPartition().purgeConflicts(ConflictFilter.ALL, responses::add);
+        pair.advanceTime(Duration.ofSeconds(1));
+        pair.waitUntilConverged();
+        assertThat(pair.west.listConflicts())
+                .extracting(conflict -> PartitionHost.decodeBody(conflict.loserContent()))
+                .containsExactly("east-1", "east-2");
+
+        pair.west.getPartition().purgeConflicts(ConflictFilter.ALL, responses::add);
+        pair.advanceTime(Duration.ofSeconds(1));
+        assertThat(responses).extracting("recordCount", "retainedCount").containsExactly(tuple(0L, 2L), tuple(2L, 0L));
     }
 
     @Test

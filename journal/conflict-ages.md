@@ -1,0 +1,13 @@
+# A clock correction aged conflict records
+
+An independent test of replication recorded conflicts while a site's clocks were 10 days behind. Within a minute of the
+correction, `conflict_retention=7d` purged them, because it compared their dates with the corrected time.
+
+Dating records with the other site's time fails if both sites are wrong, and `FloorLimit` forgets a step after 7 to 14 days,
+sooner than many retentions. So `ConflictAges` stores the offset between detection times and the partition's elapsed-time
+clock for each range of records, and a purge by age needs the age to have passed on that clock too.
+
+The rows exist from cluster version 3; older records have only the protection of `FloorLimit`. Downtime does not count as
+age. A partition that holds records logs a clock reading every 10 minutes.
+
+Test: `ConflictLogTest.retentionCountsFromDetectionDespiteClockCorrection`.
