@@ -80,6 +80,11 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
     }
 
     @Override
+    public void truncateTo(long sizeBytes) throws IOException {
+        writeChannel.truncate(sizeBytes);
+    }
+
+    @Override
     public void syncData() throws IOException {
         writeChannel.force(false);
     }

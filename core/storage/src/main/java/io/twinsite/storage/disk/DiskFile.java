@@ -26,6 +26,9 @@ public interface DiskFile extends Closeable {
     /** Writes the remaining bytes of {@code buffer}, which came from {@link Disk#allocateWriteBuffer}. */
     void writeBlocks(long position, ByteBuffer buffer) throws IOException;
 
+    /** Shortens the file if it is longer than {@code sizeBytes}. */
+    void truncateTo(long sizeBytes) throws IOException;
+
     /** Makes the earlier writes durable. After a failure they may be lost, even if a later call succeeds. */
     void syncData() throws IOException;
 }

@@ -99,6 +99,12 @@ final class SegmentSet implements Closeable {
     /** Starts the first segment of this process. No sector is ever written twice under one segment number. */
     WalSegment startInitialSegment(ByteBuffer writeBuffer) throws IOException {
         int firstNumber = segments.isEmpty() ? INITIAL_SEGMENT_NUMBER : segments.firstKey();
+        // Nothing is appended to a recovered segment, and a process may end before it can retire one.
+        for (WalSegment segment : segments.values()) {
+            if (!damagedNumbers.contains(segment.getNumber())) {
+                truncateIfMostlyUnused(segment);
+            }
+        }
         prepareFile(getNextNumber(), firstNumber);
         return startNextSegment(firstNumber, writeBuffer);
     }
@@ -146,6 +152,28 @@ final class SegmentSet implements Closeable {
         }
     }
 
+    private void truncateIfMostlyUnused(WalSegment segment) throws IOException {
+        long usedBytes = Sector.getFilePosition(segment.getEndSector());
+        if (isBelowHalfSegment(usedBytes)) {
+            segment.getFile().truncateTo(usedBytes);
+        }
+    }
+
+    private boolean isBelowHalfSegment(long sizeBytes) {
+        return sizeBytes < segmentBytes / 2;
+    }
+
+    /** Deletes an obsolete file that was truncated. Recycling it would need space, which a whole spare file does not. */
+    private boolean deleteIfTruncated(int number) throws IOException {
+        try (DiskFile file = disk.openFile(WalSegment.getFileName(number))) {
+            if (!isBelowHalfSegment(file.getSizeBytes())) {
+                return false;
+            }
+        }
+        disk.deleteFile(WalSegment.getFileName(number));
+        return true;
+    }
+
     private int getNextNumber() {
         return segments.isEmpty() ? INITIAL_SEGMENT_NUMBER : segments.lastKey() + 1;
     }
@@ -157,9 +185,14 @@ final class SegmentSet implements Closeable {
     private void prepareFile(int number, int firstRequiredNumber) {
         String fileName = WalSegment.getFileName(number);
         try {
-            var obsoleteNumbers = new ArrayDeque<>(WalSegment.listNumbers(disk));
-            boolean fileExists = obsoleteNumbers.contains(number);
-            obsoleteNumbers.removeIf(existingNumber -> existingNumber >= firstRequiredNumber);
+            List<Integer> existingNumbers = WalSegment.listNumbers(disk);
+            boolean fileExists = existingNumbers.contains(number);
+            var obsoleteNumbers = new ArrayDeque<Integer>();
+            for (int existingNumber : existingNumbers) {
+                if (existingNumber < firstRequiredNumber && !deleteIfTruncated(existingNumber)) {
+                    obsoleteNumbers.add(existingNumber);
+                }
+            }
             if (!fileExists && !obsoleteNumbers.isEmpty()) {
                 disk.renameFile(WalSegment.getFileName(obsoleteNumbers.remove()), fileName);
             }

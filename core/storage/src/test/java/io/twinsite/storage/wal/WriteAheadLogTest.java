@@ -54,6 +54,21 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void startsRepeatedlyWithoutRetiringSegmentsOnNearlyFullDisk() throws IOException {
+        var options = new WalOptions(2, 64 * Disk.BLOCK_BYTES, 3);
+        commitEntries(2);
+        log.close();
+        disk.setCapacityBytes(3L * options.segmentBytes());
+
+        for (int startCount = 0; startCount < 20; startCount++) {
+            try (var reopened = WriteAheadLog.open(disk, options)) {
+                assertThat(reopened.getShard(0).isLogEndUncertain(0)).isFalse();
+                assertThat(reopened.getShard(0).readEntry(0, 2).payload()).isEqualTo(PAYLOAD);
+            }
+        }
+    }
+
+    @Test
     void ignoresFlippedBitInUnusedSpace() throws IOException {
         commitEntries(2);
 
