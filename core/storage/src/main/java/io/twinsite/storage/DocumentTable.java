@@ -85,6 +85,11 @@ public interface DocumentTable {
         return OptionalLong.empty();
     }
 
+    /** Returns the number of positions that {@link #pollDamagedPosition} has yet to return. */
+    default int countDamagedPositions() {
+        return 0;
+    }
+
     /** Returns what is intact of each document at {@code position}. Other reads throw {@link DamagedDocumentException}. */
     default List<StoredDocument> inspectPosition(long position) {
         return scanDocuments(position, 1, 1).documents().stream()

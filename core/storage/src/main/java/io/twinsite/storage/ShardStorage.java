@@ -22,6 +22,12 @@ public interface ShardStorage {
     SortedMap<Integer, String> getDamagedPartitions();
 
     /**
+     * Returns this shard's share of the records in files that are known to be damaged, which no partition has been told
+     * of yet. A file whose damage is not yet located counts as one record.
+     */
+    int estimateUnreportedDamageCount();
+
+    /**
      * Runs {@code read} without waiting for the disk. It must change nothing before its last read of this storage.
      *
      * @throws NotResidentException if {@code read} needs data that is not in memory, which is then being loaded

@@ -110,6 +110,7 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public void tick(long monotonicNanos, IntConsumer flushListener) {
+        store.throwIfFailed();
         readScope.expireLoads(monotonicNanos);
         store.getDamage()
                 .drainDamage(
@@ -180,6 +181,12 @@ public final class BufferedShard implements ShardStorage {
     @Override
     public SortedMap<Integer, String> getDamagedPartitions() {
         return damageByPartition.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(damageByPartition);
+    }
+
+    @Override
+    public int estimateUnreportedDamageCount() {
+        return Math.ceilDiv(
+                backend.estimateUnreportedDamageCount() + (store.hasUnlocatedDamage() ? 1 : 0), options.shardCount());
     }
 
     boolean isDamaged(int partition) {

@@ -18,6 +18,11 @@ public interface DocumentBackend {
         return false;
     }
 
+    /** Like {@link io.twinsite.storage.ShardStorage#estimateUnreportedDamageCount}, for all shards together. */
+    default int estimateUnreportedDamageCount() {
+        return 0;
+    }
+
     /** Called before the first partition is frozen into {@code flush}. Writes continue between the partitions. */
     default void beginFlush(List<FrozenChanges> flush) {}
 

@@ -6,21 +6,32 @@ import java.util.SequencedSet;
 
 /** The scan positions of one partition at which damage was found, until the repair takes them. Thread-safe. */
 public final class DamagedPositions {
-    /** A position that does not fit is reported again when its segment is next evacuated, or by the next read. */
+    /** Urgent positions have the same capacity again, so that they displace no other. */
     private static final int CAPACITY = 1024;
 
     private final SequencedSet<Long> positions = new LinkedHashSet<>();
     private volatile boolean hasPositions;
 
-    /** Adds a position for which a read waits, ahead of the others. */
+    /** Adds a position for which a read waits, ahead of the others. If it does not fit, the scrub reports it later. */
     public synchronized void addUrgentPosition(long position) {
-        positions.addFirst(position);
-        limitSize();
+        if (positions.size() < 2 * CAPACITY) {
+            positions.addFirst(position);
+            hasPositions = true;
+        }
     }
 
-    public synchronized void addPosition(long position) {
+    /** Returns false if there is no room for {@code position}. */
+    public synchronized boolean addPosition(long position) {
+        if (positions.size() >= CAPACITY) {
+            return false;
+        }
         positions.add(position);
-        limitSize();
+        hasPositions = true;
+        return true;
+    }
+
+    public synchronized int getCount() {
+        return positions.size();
     }
 
     public OptionalLong pollPosition() {
@@ -30,12 +41,5 @@ public final class DamagedPositions {
     private synchronized OptionalLong removeFirstPosition() {
         hasPositions = positions.size() > 1;
         return positions.isEmpty() ? OptionalLong.empty() : OptionalLong.of(positions.removeFirst());
-    }
-
-    private void limitSize() {
-        hasPositions = true;
-        if (positions.size() > CAPACITY) {
-            positions.removeLast();
-        }
     }
 }

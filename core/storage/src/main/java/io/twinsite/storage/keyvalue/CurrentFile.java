@@ -3,6 +3,7 @@ package io.twinsite.storage.keyvalue;
 import io.twinsite.files.AtomicFiles;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.MediaErrors;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,6 +13,11 @@ import java.util.Optional;
 
 /** RocksDB's file {@code CURRENT}, which names the manifest and has no checksum. */
 public final class CurrentFile {
+    @FunctionalInterface
+    interface TextReader {
+        String readText(Path file) throws IOException;
+    }
+
     private CurrentFile() {}
 
     /** Returns the manifest that the file names, unless it is missing or damaged. */
@@ -27,13 +33,17 @@ public final class CurrentFile {
 
     /** Rewrites the file unless it names a manifest. Throws {@link CorruptionException} if no single one exists. */
     public static void repairFile(Path directory) {
+        repairFile(directory, file -> Files.readString(file, StandardCharsets.ISO_8859_1));
+    }
+
+    static void repairFile(Path directory, TextReader reader) {
         Path file = directory.resolve("CURRENT");
         String[] manifests = directory.toFile().list((_, name) -> name.matches("MANIFEST-[0-9]+"));
         if (manifests == null || (manifests.length == 0 && !Files.exists(file))) {
             return;
         }
         try {
-            String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+            String text = readText(file, reader);
             if (Arrays.stream(manifests).anyMatch(name -> text.equals(name + "\n"))) {
                 return;
             }
@@ -44,6 +54,18 @@ public final class CurrentFile {
             AtomicFiles.writeText(file, manifests[0] + "\n");
         } catch (IOException exception) {
             throw new StorageException("cannot repair RocksDB's CURRENT: file=" + file, exception);
+        }
+    }
+
+    /** Returns an empty string for a file that is missing, or whose sector the disk cannot deliver. */
+    private static String readText(Path file, TextReader reader) throws IOException {
+        try {
+            return Files.exists(file) ? reader.readText(file) : "";
+        } catch (IOException exception) {
+            if (MediaErrors.isCauseOf(exception)) {
+                return "";
+            }
+            throw exception;
         }
     }
 }

@@ -24,6 +24,14 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     @Nullable
     List<KeyRange> listLostRanges(int partition);
 
+    /** Returns whether a file is known to be damaged, and its partitions are not yet. */
+    default boolean hasUnlocatedDamage() {
+        return false;
+    }
+
+    /** Throws {@link io.twinsite.storage.StorageException} if background work failed. */
+    default void throwIfFailed() {}
+
     default ScrubProgress getScrubProgress() {
         return ScrubProgress.NOT_STARTED;
     }

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.twinsite.files.Directories;
+import io.twinsite.storage.disk.DiskFull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One of RocksDB's append-only files, with a parity file of {@link ParityStripe}s that restores its damaged sectors in
- * place. Parity is redundant, so an I/O error here is logged and fails nothing.
+ * place. Parity is redundant, so a failed read or a full disk is only logged. Any other failed write or sync throws
+ * {@link FailedWriteException}.
  */
 record ProtectedFile(Path file) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProtectedFile.class);
@@ -56,9 +58,10 @@ record ProtectedFile(Path file) {
         return file.resolveSibling(DIRECTORY_NAME).resolve(file.getFileName() + SUFFIX);
     }
 
-    /** Returns whether the parity file is as long as the file's size requires. */
+    /** Returns whether the file has content, and a parity file of the length that its size requires. */
     boolean hasCompleteParity() {
-        return getParityFile().toFile().length() == getParityBytes(file.toFile().length());
+        long fileBytes = file.toFile().length();
+        return fileBytes > 0 && getParityFile().toFile().length() == getParityBytes(fileBytes);
     }
 
     /** Covers the bytes that were appended since the last call. */
@@ -126,22 +129,24 @@ record ProtectedFile(Path file) {
                 if (stripe.getCoveredBytes() < byteCount) {
                     if (!isChanged) {
                         // Parity covers only durable bytes, so that a repair never revives a write that a crash undid.
-                        data.force(false);
+                        runSync(file, () -> data.force(false));
                         isChanged = true;
                     }
                     extendStripe(data, index * getStripeBytes(), stripe, byteCount);
-                    writeBytes(parity, getParityOffset(index), ByteBuffer.wrap(stripe.encodeStripe()));
+                    writeBytes(getParityFile(), parity, getParityOffset(index), ByteBuffer.wrap(stripe.encodeStripe()));
                 }
             }
             if (isFileIntact) {
                 parity.truncate(getParityBytes(sizeBytes));
             }
             if (isChanged) {
-                parity.force(false);
+                runSync(getParityFile(), () -> parity.force(false));
             }
         }
         if (isNew) {
-            Directories.syncDirectory(parityDirectory);
+            try (var directory = FileChannel.open(parityDirectory)) {
+                runSync(parityDirectory, () -> directory.force(true));
+            }
         }
     }
 
@@ -184,9 +189,9 @@ record ProtectedFile(Path file) {
         // The kernel would have to read an unreadable block in order to write a part of it.
         for (int block : restoredBlocks.stream().toArray()) {
             int offset = block * BLOCK_BYTES;
-            writeBytes(data, stripeOffset + offset, sliceBlock(covered, offset));
+            writeBytes(file, data, stripeOffset + offset, sliceBlock(covered, offset));
         }
-        data.force(false);
+        runSync(file, () -> data.force(false));
         LOGGER.error(
                 "a RocksDB file has damaged sectors: file={}, offset={}, restored_block_count={}, lost_block_count={}",
                 file,
@@ -247,9 +252,24 @@ record ProtectedFile(Path file) {
         }
     }
 
-    private static void writeBytes(FileChannel channel, long offset, ByteBuffer source) throws IOException {
-        while (source.hasRemaining()) {
-            channel.write(source, offset + source.position());
+    private static void writeBytes(Path path, FileChannel channel, long offset, ByteBuffer source) throws IOException {
+        try {
+            while (source.hasRemaining()) {
+                channel.write(source, offset + source.position());
+            }
+        } catch (IOException exception) {
+            if (DiskFull.isCauseOf(exception)) {
+                throw exception;
+            }
+            throw new FailedWriteException(path, exception);
+        }
+    }
+
+    private static void runSync(Path path, FileOperation sync) {
+        try {
+            sync.run();
+        } catch (IOException exception) {
+            throw new FailedWriteException(path, exception);
         }
     }
 }

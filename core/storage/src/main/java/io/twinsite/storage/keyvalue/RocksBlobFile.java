@@ -28,6 +28,7 @@ record RocksBlobFile(Path file) {
     private static final int HEADER_CHECKSUM_OFFSET = 24;
     private static final int CONTENT_CHECKSUM_OFFSET = 28;
     private static final int FOOTER_BYTES = 32;
+    private static final int MAGIC_NUMBER = 0x248F37;
     private static final int READ_BUFFER_BYTES = 256 << 10;
 
     /** Bounds the time that a failed read, perhaps on a shard thread, spends in search of the damaged record. */
@@ -50,15 +51,18 @@ record RocksBlobFile(Path file) {
         }
     }
 
-    /** Corrects flipped bits in place, and returns whether every complete record is valid afterwards. */
+    /** Corrects flipped bits in place, and returns whether the file is complete and valid afterwards. */
     boolean tryCorrectRecords() throws IOException {
         long endOffset = Files.size(file) - FOOTER_BYTES;
-        boolean isIntact = true;
+        if (endOffset < FILE_HEADER_BYTES) {
+            return false;
+        }
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file), READ_BUFFER_BYTES)) {
-            input.skipNBytes(FILE_HEADER_BYTES);
-            for (long offset = FILE_HEADER_BYTES; offset + RECORD_HEADER_BYTES <= endOffset; ) {
-                var header =
-                        ByteBuffer.wrap(input.readNBytes(RECORD_HEADER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+            ByteBuffer fileHeader = readBytes(input, FILE_HEADER_BYTES);
+            boolean isIntact = fileHeader.limit() == FILE_HEADER_BYTES && fileHeader.getInt(0) == MAGIC_NUMBER;
+            long offset = FILE_HEADER_BYTES;
+            while (offset + RECORD_HEADER_BYTES <= endOffset) {
+                ByteBuffer header = readBytes(input, RECORD_HEADER_BYTES);
                 if (header.limit() < RECORD_HEADER_BYTES
                         || !tryCorrectBytes(
                                 header.slice(0, HEADER_CHECKSUM_OFFSET),
@@ -74,8 +78,19 @@ record RocksBlobFile(Path file) {
                     isIntact &= tryCorrectBytes(content, contentOffset, header.getInt(CONTENT_CHECKSUM_OFFSET));
                 }
             }
-            return isIntact;
+            return isIntact && offset == endOffset && isFooterValid(readBytes(input, FOOTER_BYTES), offset);
         }
+    }
+
+    // RocksDB reads no record of a file whose footer is invalid.
+    private boolean isFooterValid(ByteBuffer footer, long offset) throws IOException {
+        int checksumOffset = FOOTER_BYTES - Integer.BYTES;
+        return footer.limit() == FOOTER_BYTES
+                && tryCorrectBytes(footer.slice(0, checksumOffset), offset, footer.getInt(checksumOffset));
+    }
+
+    private static ByteBuffer readBytes(InputStream input, int byteCount) throws IOException {
+        return ByteBuffer.wrap(input.readNBytes(byteCount)).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private boolean tryCorrectBytes(ByteBuffer bytes, long offset, int maskedChecksum) throws IOException {

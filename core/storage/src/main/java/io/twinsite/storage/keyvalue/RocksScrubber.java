@@ -115,12 +115,12 @@ final class RocksScrubber {
     private void verifyFile(Path file) {
         var protectedFile = new ProtectedFile(file);
         protectedFile.repairFile();
-        boolean isIntact = isIntact(file);
+        boolean isIntact = Files.exists(file) && isIntact(file);
         if (isIntact && protectedFiles.contains(file)) {
             protectedFile.renewParity();
         }
         // An obsolete file is renamed and then truncated, which may happen during the read.
-        if (!isIntact && Files.exists(file)) {
+        if (!isIntact && (Files.exists(file) || immutableFileLister.get().contains(file))) {
             damageListener.accept("the scrub found a damaged file: file=" + file);
         }
     }

@@ -82,6 +82,8 @@ public class RocksStore implements KeyValueStore {
                 commitMarker.recordRecovery(database);
                 updateLogParity(ProtectedFile::renewParity);
                 ProtectedFile.deleteObsoleteParity(directory, Set.of());
+                // The previous process may have ended before a compaction that it had scheduled.
+                spaceReclaimer.scheduleCompaction(getBacklogFamily());
             }
         } catch (StorageException exception) {
             close();
@@ -109,6 +111,9 @@ public class RocksStore implements KeyValueStore {
         try (var batch = new WriteBatch()) {
             var adapter = new BatchAdapter(batch);
             batchWriter.accept(adapter);
+            adapter.incompleteStates
+                    .listMarkedStates(getLostRanges())
+                    .forEach(state -> adapter.putValue(state.key(), state.value()));
             // RocksDB refuses writes after it has run out of space, and resumes by itself once there is some.
             DiskFull.retryWrite(EngineClock.SYSTEM, () -> runOperation(() -> writeDurably(database, batch, families)));
             adapter.commitActions.forEach(Runnable::run);
@@ -217,6 +222,7 @@ public class RocksStore implements KeyValueStore {
     @Override
     public void setSpaceScarce(boolean isScarce) {
         if (isScarce && !isSpaceScarce) {
+            spaceReclaimer.startCompaction(getBacklogFamily());
             spaceReclaimer.scheduleCompaction(families.getFirst());
         }
         isSpaceScarce = isScarce;
@@ -249,6 +255,10 @@ public class RocksStore implements KeyValueStore {
         return families.get(configuration.getFamilyIndex(KeySpace.getSpaceId(key)));
     }
 
+    private ColumnFamilyHandle getBacklogFamily() {
+        return families.get(configuration.getFamilyIndex(KeySpace.MUTATIONS));
+    }
+
     private void runOperation(RocksOperation operation) {
         try {
             operation.run();
@@ -272,6 +282,7 @@ public class RocksStore implements KeyValueStore {
 
     private final class BatchAdapter implements Batch {
         final List<Runnable> commitActions = new ArrayList<>();
+        final IncompleteStates incompleteStates = new IncompleteStates();
         private final WriteBatch batch;
 
         BatchAdapter(WriteBatch batch) {
@@ -281,6 +292,7 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void putValue(byte[] key, byte[] value) {
             runOperation(() -> batch.put(getFamily(key), key, value));
+            incompleteStates.recordPut(key, value);
             scheduleBlobReclamation(key);
         }
 
@@ -302,6 +314,7 @@ public class RocksStore implements KeyValueStore {
 
         @Override
         public void acceptLoss(KeyRange range) {
+            incompleteStates.recordCompletedRange(range);
             commitActions.add(() -> lostRangeFiles.removeRange(range));
         }
 

@@ -109,6 +109,11 @@ public final class SalvagingStore implements KeyValueStore {
     }
 
     @Override
+    public boolean hasUnlocatedDamage() {
+        return salvageCause != null;
+    }
+
+    @Override
     public ScrubProgress getScrubProgress() {
         return scrubber.getProgress();
     }
@@ -131,6 +136,9 @@ public final class SalvagingStore implements KeyValueStore {
         }
         try {
             return salvageCause == null ? continueScrub() : continueSalvage();
+        } catch (FailedWriteException exception) {
+            failure = exception;
+            return RETRY_INTERVAL_NANOS;
         } catch (RuntimeException exception) {
             LOGGER.error("cannot replace or verify RocksDB's files: directory={}", directories.current(), exception);
             abandonCopy();
@@ -204,8 +212,8 @@ public final class SalvagingStore implements KeyValueStore {
         completeCopy.getTarget().close();
         replaceStore(opener::installCopy);
         isReopened = false;
-        salvageCause = null;
         store.getLostRanges().reportRanges(damage);
+        salvageCause = null;
         scrubber.abandonPass();
         nextScrubNanos = System.nanoTime();
         LOGGER.warn("replaced RocksDB's damaged files: directory={}", directories.current());
@@ -262,7 +270,8 @@ public final class SalvagingStore implements KeyValueStore {
         store.close();
     }
 
-    private void throwIfFailed() {
+    @Override
+    public void throwIfFailed() {
         RuntimeException exception = failure;
         if (exception != null) {
             throw exception;

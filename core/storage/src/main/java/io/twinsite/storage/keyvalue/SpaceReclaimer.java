@@ -54,6 +54,11 @@ final class SpaceReclaimer implements AutoCloseable {
         }
     }
 
+    /** Like {@link #scheduleCompaction}, without the delay. */
+    void startCompaction(ColumnFamilyHandle family) {
+        scheduler.execute(() -> compactFamily(family));
+    }
+
     @Override
     public void close() {
         suspendCompactions();
@@ -71,6 +76,7 @@ final class SpaceReclaimer implements AutoCloseable {
             // RocksDB fails the next commit if the cause affects stored data.
             if (!options.canceled()) {
                 LOGGER.warn("cannot reclaim the space of deleted records", exception);
+                scheduleCompaction(family);
             }
         }
         delayNanos = Math.max(MIN_DELAY_NANOS, (System.nanoTime() - startNanos) * DELAY_PER_COMPACTION_TIME);

@@ -162,6 +162,11 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
+    public int countDamagedPositions() {
+        return backing.countDamagedPositions();
+    }
+
+    @Override
     public List<StoredDocument> inspectPosition(long position) {
         writeBack(dirtyMask);
         return backing.inspectPosition(position);

@@ -19,6 +19,7 @@ import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.RecordCodec;
+import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import java.util.List;
 import java.util.OptionalLong;
@@ -60,6 +61,13 @@ final class SegmentBackend implements DocumentBackend {
     public boolean isFlushAwaited() {
         shared.garbageCollector().throwIfFailed();
         return shared.epochs().isFlushAwaited(shardIndex);
+    }
+
+    @Override
+    public int estimateUnreportedDamageCount() {
+        return shared.segments().listSegments().stream()
+                .mapToInt(Segment::getUnreportedDamageCount)
+                .sum();
     }
 
     @Override
@@ -169,6 +177,11 @@ final class SegmentBackend implements DocumentBackend {
         @Override
         public OptionalLong pollDamagedPosition() {
             return shared.indexes().get(partition).getDamagedPositions().pollPosition();
+        }
+
+        @Override
+        public int countDamagedPositions() {
+            return shared.indexes().get(partition).getDamagedPositions().getCount();
         }
 
         @Override

@@ -55,7 +55,7 @@ final class SegmentCompactor implements AutoCloseable {
      * @return false if the disk had no space for the copy; nothing has moved then
      */
     boolean compactSegments(List<Segment> sources, double workFraction) {
-        if (!moveRecords(sources, workFraction, isIndexScanCheaper(sources))) {
+        if (!moveRecords(sources, workFraction, isIndexScanCheaper(sources), new DamageReport(indexes))) {
             return false;
         }
         // A record that remains is damaged, or was not where its index entry says.
@@ -67,8 +67,11 @@ final class SegmentCompactor implements AutoCloseable {
      * Moves the intact records of a damaged segment, reports the others for repair, and returns their size, or {@link
      * Long#MAX_VALUE} if the disk had no space for the copy.
      */
-    long evacuateSegment(Segment source) {
-        return moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true) ? damagedBytes : Long.MAX_VALUE;
+    long evacuateSegment(Segment source, DamageReport report) {
+        report.startEvacuation();
+        return moveRecords(List.of(source), MIN_WORK_FRACTION, /* scansIndex= */ true, report)
+                ? damagedBytes
+                : Long.MAX_VALUE;
     }
 
     /** Returns the size of the copies whose sources only wait for a flush or for the end of a snapshot. */
@@ -86,7 +89,7 @@ final class SegmentCompactor implements AutoCloseable {
         copiedBytesBySource.remove(source);
     }
 
-    private boolean moveRecords(List<Segment> sources, double workFraction, boolean scansIndex) {
+    private boolean moveRecords(List<Segment> sources, double workFraction, boolean scansIndex, DamageReport report) {
         damagedBytes = 0;
         dutyCycle = new DutyCycle(segments.getClock(), workFraction);
         Segment output = segments.createSegment(outputBuffer);
@@ -98,7 +101,7 @@ final class SegmentCompactor implements AutoCloseable {
         }
         for (int partition = 0; partition < moves.size(); partition++) {
             moves.get(partition).sortByPosition();
-            copyRecords(partition, moves.get(partition), output);
+            copyRecords(partition, moves.get(partition), output, report);
         }
         boolean isEmpty = output.getAppendOffset() == 0;
         // Waiting for space would block the only thread that frees any.
@@ -169,7 +172,7 @@ final class SegmentCompactor implements AutoCloseable {
                         .selectLiveRecords(records.get(partition), fromIndex, toIndex, moves.get(partition)));
     }
 
-    private void copyRecords(int partition, RecordMoves moves, Segment output) {
+    private void copyRecords(int partition, RecordMoves moves, Segment output, DamageReport report) {
         for (int index = 0; index < moves.getCount(); index++) {
             long location = moves.getOldLocation(index);
             long position = moves.getPosition(index);
@@ -183,7 +186,7 @@ final class SegmentCompactor implements AutoCloseable {
                 // The record stays in its segment until a repair or a write replaces it.
                 moves.setNewLocation(index, location);
                 damagedBytes += Location.getRoundedBytes(location);
-                indexes.get(partition).getDamagedPositions().addPosition(position);
+                report.addRecord(partition, position);
             }
             dutyCycle.pauseIfDue();
         }

@@ -50,7 +50,7 @@ final class SegmentScrubber {
     private long nextCheckNanos;
     private boolean isPassRunning;
 
-    private record Evacuation(long endNanos, long remainingBytes) {}
+    private record Evacuation(long endNanos, long remainingBytes, DamageReport report) {}
 
     /** The first pass starts after one {@code flushInterval}. */
     SegmentScrubber(
@@ -134,17 +134,21 @@ final class SegmentScrubber {
         }
         Evacuation last = evacuationBySegment.get(segment);
         return last == null
+                || last.report().canContinue()
                 || (segment.getLiveBytes() < last.remainingBytes() && nowNanos - last.endNanos() >= intervalNanos);
     }
 
     private void evacuateSegment(Segment segment) {
-        long remainingBytes = compactor.evacuateSegment(segment);
+        Evacuation last = evacuationBySegment.get(segment);
+        DamageReport report = last == null ? new DamageReport(indexes) : last.report();
+        long remainingBytes = compactor.evacuateSegment(segment, report);
+        segment.setUnreportedDamageCount(report.getUnreportedCount());
         if (remainingBytes == 0) {
             LOGGER.info("moved all records of a suspect segment: file={}", segment.describeFile());
-        } else if (!evacuationBySegment.containsKey(segment)) {
+        } else if (last == null) {
             LOGGER.warn("a segment has damaged records, which wait for their repair: file={}", segment.describeFile());
         }
-        evacuationBySegment.put(segment, new Evacuation(segments.getClock().getNanos(), remainingBytes));
+        evacuationBySegment.put(segment, new Evacuation(segments.getClock().getNanos(), remainingBytes, report));
     }
 
     /** Returns the number of bytes read. */

@@ -32,6 +32,7 @@ public final class Segment {
     private volatile @Nullable SegmentMapping mapping;
     private volatile long fileBytes;
     private volatile boolean isDamaged;
+    private volatile int unreportedDamageCount = 1;
     private volatile boolean hasReadFailed;
     private volatile boolean isSealRequested;
     private int appendOffset;
@@ -116,6 +117,15 @@ public final class Segment {
 
     public void markDamaged() {
         isDamaged = true;
+    }
+
+    /** Returns the number of damaged records that no repair knows of yet, or 1 until the scrub has counted them. */
+    public int getUnreportedDamageCount() {
+        return isDamaged && isSealed() && getLiveBytes() > 0 ? unreportedDamageCount : 0;
+    }
+
+    public void setUnreportedDamageCount(int recordCount) {
+        unreportedDamageCount = recordCount;
     }
 
     /** Seals a segment whose file does not exist or cannot be opened. */

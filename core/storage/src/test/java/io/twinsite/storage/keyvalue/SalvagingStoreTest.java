@@ -8,15 +8,20 @@ import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.KeyRange;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +124,90 @@ class SalvagingStoreTest {
         runUntilReplaced();
 
         assertThat(findUnreadablePartitions()).containsExactly(partition);
+    }
+
+    /** A negative size deletes the file. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 30, 200_000})
+    void findsTruncatedOrMissingBlobFileWithoutRead(int remainingBytes) throws IOException {
+        writeRecords(KeySpace.MUTATIONS, 20, 16 << 10);
+        store.close();
+        var _ = RocksFiles.flushFamily(directories.current(), "mutations");
+        openStore();
+        RocksFiles.runScrubPass(store);
+        store.close();
+        Path file = RocksFiles.listFiles(directories.current(), ".*blob").getFirst();
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(Math.max(0, remainingBytes));
+        }
+        if (remainingBytes < 0) {
+            Files.delete(file);
+        }
+
+        openStore();
+        RocksFiles.runScrubPass(store);
+
+        assertThat(directories.getReplaced()).exists();
+        assertThat(drainDamage()).hasSize(PARTITION_COUNT);
+    }
+
+    @Test
+    void marksStateOfPartitionWithLostRangeForEarlierReleases() throws IOException {
+        Consumer<KeyValueStore.Batch> stateWriter = batch -> IntStream.range(0, PARTITION_COUNT)
+                .forEach(index ->
+                        batch.putValue(new KeySpace(index, KeySpace.PARTITION_STATE).getStartKey(), new byte[2]));
+        int partition = damageMiddleOfTable();
+        store.commitBatch(stateWriter);
+
+        runUntilReplaced();
+        assertThat(listIncompletePartitions()).containsExactly(partition);
+
+        // A flush may have been frozen before its shard learned of the damage.
+        store.commitBatch(stateWriter);
+        assertThat(listIncompletePartitions()).containsExactly(partition);
+
+        var space = new KeySpace(partition, TABLE_ID);
+        store.commitBatch(stateWriter.andThen(batch -> batch.deleteRange(space.getStartKey(), space.getEndKey())));
+        assertThat(listIncompletePartitions()).isEmpty();
+    }
+
+    @Test
+    void reclaimsBacklogThatDrainedBeforeRestart() {
+        writeRecords(KeySpace.MUTATIONS, 20, 16 << 10);
+        store.close();
+        var _ = RocksFiles.flushFamily(directories.current(), "mutations");
+        openStore();
+        store.commitBatch(batch -> IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(partition -> new KeySpace(partition, KeySpace.MUTATIONS))
+                .forEach(space -> batch.deleteRange(space.getStartKey(), space.getEndKey())));
+        restartStore();
+        assertThat(RocksFiles.listFiles(directories.current(), ".*blob")).isNotEmpty();
+
+        store.setSpaceScarce(true);
+
+        RocksFiles.waitUntil(
+                () -> RocksFiles.listFiles(directories.current(), ".*blob").isEmpty());
+    }
+
+    @Test
+    void failsCommitWhoseParityCannotBeSynced() throws IOException {
+        failParitySyncs(
+                RocksFiles.listFiles(directories.current(), "[0-9]+.log").getLast());
+
+        assertThatThrownBy(() -> writeRecords(TABLE_ID, 1, 100)).hasMessageContaining("cannot write or sync");
+    }
+
+    @Test
+    void failsAfterScrubCannotSyncParity() throws IOException {
+        writeRecords(TABLE_ID, 1, 100);
+        store.close();
+        Path table = RocksFiles.flushFamily(directories.current(), "default");
+        openStore();
+        failParitySyncs(table);
+
+        var _ = store.runRound();
+
+        assertThatThrownBy(store::throwIfFailed).hasMessageContaining("cannot write or sync");
     }
 
     @Test
@@ -400,6 +489,22 @@ class SalvagingStoreTest {
 
     private void deleteParity() {
         ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::deleteParity);
+    }
+
+    /** Returns the partitions that a release before 0.2.0 discards at its start. */
+    private List<Integer> listIncompletePartitions() {
+        return IntStream.range(0, PARTITION_COUNT)
+                .filter(partition ->
+                        store.getValue(new KeySpace(partition, KeySpace.PARTITION_STATE).getStartKey())[0] == 1)
+                .boxed()
+                .toList();
+    }
+
+    // The null device accepts writes, and fails a sync with EINVAL.
+    private static void failParitySyncs(Path file) throws IOException {
+        Path parityFile = new ProtectedFile(file).getParityFile();
+        Files.deleteIfExists(parityFile);
+        Files.createSymbolicLink(parityFile, Path.of("/dev/null"));
     }
 
     private void openStore() {

@@ -3,9 +3,11 @@ package io.twinsite.storage.logstructured;
 import static io.twinsite.storage.PartitionModel.createDocument;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ReadScope;
+import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.index.PartitionIndex;
@@ -15,33 +17,25 @@ import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentTable;
+import io.twinsite.testing.ExpectedFailure;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentBackendTest {
     private static final int SEGMENT_BYTES = 16 << 10;
 
+    @TempDir
+    private Path directory;
+
     @Test
-    void countsRecordWrittenAfterItsPartitionFrozeBeforeSealingItsSegment(@TempDir Path directory) {
-        try (var segments = new SegmentTable(directory);
-                var index = new PartitionIndex(0, segments);
-                var compactor = new SegmentCompactor(segments, List.of(index));
-                var appender = new SegmentAppender(segments, SEGMENT_BYTES);
-                var cacheSlots = new CacheSlots(CachedDocuments.SLOT_COUNT)) {
-            var prefetcher = new Prefetcher(segments, Runnable::run);
-            var epochs = new ReclamationEpochs(1);
-            var sorter = new SegmentSorter(compactor, Duration.ZERO);
-            var scrubber = new SegmentScrubber(
-                    segments, List.of(index), compactor, epochs, new ScrubTracker(segments.getClock()), Duration.ZERO);
-            var collector = new GarbageCollector(
-                    segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
-            var shared = new SharedComponents(
-                    segments, List.of(index), Hashing.komihash5_0(), prefetcher, prefetcher, epochs, collector);
-            var backend = new SegmentBackend(0, shared, appender, cacheSlots, new ReadScope());
+    void countsRecordWrittenAfterItsPartitionFrozeBeforeSealingItsSegment() {
+        runWithBackend(Hashing.komihash5_0(), (backend, segments) -> {
             var store = new MemoryKeyValueStore();
             var documents = backend.openDocuments(0, store, new UnflushedBytes());
             var flush = new ArrayList<FrozenChanges>();
@@ -56,6 +50,44 @@ class SegmentBackendTest {
             Segment fullSegment = segments.listSegments().getFirst();
             assertThat(fullSegment.isSealed()).isTrue();
             assertThat(fullSegment.getLiveBytes()).isPositive();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "document record is damaged")
+    void keepsBothDocumentsWhosePositionsAndFingerprintsCollide() {
+        var first = createDocument(Key.of("pallet-25089a7dl"), 1, 10);
+        var second = createDocument(Key.of("pallet-78f13cf1g"), 1, 10);
+        assertThat(ScanOrder.getPosition(first.key())).isEqualTo(ScanOrder.getPosition(second.key()));
+        var constantHasher = (Hasher64) Proxy.newProxyInstance(
+                Hasher64.class.getClassLoader(), new Class<?>[] {Hasher64.class}, (_, _, _) -> 1L);
+
+        runWithBackend(constantHasher, (backend, _) -> {
+            var documents = backend.openDocuments(0, new MemoryKeyValueStore(), new UnflushedBytes());
+            documents.putDocument(first);
+            documents.putDocument(second);
+
+            assertThat(documents.getDocument(first.key())).isEqualTo(first);
+        });
+    }
+
+    private void runWithBackend(Hasher64 fingerprintHasher, BiConsumer<SegmentBackend, SegmentTable> test) {
+        try (var segments = new SegmentTable(directory);
+                var index = new PartitionIndex(0, segments);
+                var compactor = new SegmentCompactor(segments, List.of(index));
+                var appender = new SegmentAppender(segments, SEGMENT_BYTES);
+                var cacheSlots = new CacheSlots(CachedDocuments.SLOT_COUNT)) {
+            var prefetcher = new Prefetcher(segments, Runnable::run);
+            var epochs = new ReclamationEpochs(1);
+            var sorter = new SegmentSorter(compactor, Duration.ZERO);
+            var scrubber = new SegmentScrubber(
+                    segments, List.of(index), compactor, epochs, new ScrubTracker(segments.getClock()), Duration.ZERO);
+            var collector = new GarbageCollector(
+                    segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
+            var shared = new SharedComponents(
+                    segments, List.of(index), fingerprintHasher, prefetcher, prefetcher, epochs, collector);
+            var backend = new SegmentBackend(0, shared, appender, cacheSlots, new ReadScope());
+            test.accept(backend, segments);
         }
     }
 }

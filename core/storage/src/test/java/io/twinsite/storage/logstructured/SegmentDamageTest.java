@@ -115,6 +115,32 @@ class SegmentDamageTest {
     }
 
     @Test
+    void countsEveryDamagedRecordUntilItIsPolled() throws IOException {
+        List<Document> smallDocuments = IntStream.range(0, 20_000)
+                .mapToObj(number -> createDocument(Key.of("box-" + number), number + 1, 1))
+                .filter(document -> document.key().getPartition(SimulatedEngine.OPTIONS.partitionCount()) == 0)
+                .toList();
+        smallDocuments.forEach(engine::putDocument);
+        engine.flushShards();
+        engine.close();
+        for (String name : disk.listFiles()) {
+            disk.deleteFile(name);
+        }
+        engine = new SimulatedEngine(disks);
+        var unpolledPositions = new HashSet<>(getPositions(smallDocuments));
+        var shard = engine.getEngine().getShard(0);
+
+        // No record is repaired, as if all were lost.
+        for (int round = 0; round < 200 && shard.estimateUnreportedDamageCount() > 0; round++) {
+            engine.runFor(Duration.ofSeconds(1));
+            unpolledPositions.removeAll(pollPositions());
+        }
+
+        assertThat(unpolledPositions).isEmpty();
+        assertThat(shard.estimateUnreportedDamageCount()).isZero();
+    }
+
+    @Test
     void findsNoDamageInIntactSegmentsAndPacesItsReads() {
         engine.close();
         List<String> files = disk.listFiles();
