@@ -328,7 +328,7 @@ paths:
           in: query
           description: A list such as 0-15,20, or led for those that this node leads. By default all.
           schema: { type: string }
-        - { name: kinds, in: query, description: "A list of put, delete and import.", schema: { type: string } }
+        - { name: kinds, in: query, description: "A list of put, delete, import and start. By default the first three.", schema: { type: string } }
         - name: cursor
           in: query
           description: >-
@@ -749,9 +749,12 @@ components:
         partition: { type: integer }
         cursor: { type: string }
         key: { type: [string, "null"] }
+        key_base64: { type: string, description: The exact key; present only if it is not UTF-8. }
         kind:
-          enum: [put, delete, import, lost]
-          description: A lost line names a document whose metadata is lost. It has no version or cas, and only its key can be null.
+          enum: [put, delete, import, lost, start]
+          description: >-
+            A lost line names a document whose metadata is lost. It has no version or cas, and only its key can be null.
+            A start line has only the cursor of a partition that starts at now.
         coalesced:
           type: boolean
           description: The line is the document's state after changes that are no longer retained, which may be writes, imports or both.

@@ -17,13 +17,4 @@ public record Share(int index, int count) {
     public IntStream selectItems(int itemCount) {
         return IntStream.iterate(index, item -> item < itemCount, item -> item + count);
     }
-
-    /** Returns this share's contiguous range among 0 to {@code itemCount - 1}. */
-    public IntStream selectRange(int itemCount) {
-        return IntStream.range(computeRangeStart(index, itemCount), computeRangeStart(index + 1, itemCount));
-    }
-
-    private int computeRangeStart(long shareIndex, int itemCount) {
-        return (int) (shareIndex * itemCount / count);
-    }
 }

@@ -9,9 +9,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ShareTest {
     @ParameterizedTest
     @CsvSource({"1, 1024", "24, 1024", "5, 3"})
-    void rangesCoverEveryItemOnceInOrder(int shareCount, int itemCount) {
+    void sharesCoverEveryItemOnce(int shareCount, int itemCount) {
         int[] items = IntStream.range(0, shareCount)
-                .flatMap(index -> new Share(index, shareCount).selectRange(itemCount))
+                .flatMap(index -> new Share(index, shareCount).selectItems(itemCount))
+                .sorted()
                 .toArray();
 
         assertThat(items).isEqualTo(IntStream.range(0, itemCount).toArray());

@@ -54,7 +54,7 @@ abstract class DataCompatibilityIT {
         var attributes = getMetadata(site, "attributed").attributes();
 
         assertThat(response.headers().firstValue(ApiHeaders.DOCUMENT_FLAGS)).contains("7");
-        assertThat(attributes.get("owner").asText()).isEqualTo("dispatch");
+        assertThat(attributes.get("owner")).hasToString("\"dispatch\"");
         assertThat(attributes.containsKey("_import")).isEqualTo(site.equals("east"));
         assertThat(getMetadata(site, "deleted").deleted()).isTrue();
     }

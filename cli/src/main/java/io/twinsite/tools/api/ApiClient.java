@@ -1,6 +1,7 @@
 package io.twinsite.tools.api;
 
 import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinsite.protocol.config.ClusterFile;
@@ -105,11 +106,6 @@ public final class ApiClient implements AutoCloseable {
 
     /** Like {@link #streamJsonLines}, without decoding the lines. */
     public Optional<String> streamLines(ApiRequest request, Consumer<String> consumer) {
-        return streamLines(request, consumer, () -> {});
-    }
-
-    /** Also runs {@code onLine} for each line, including the empty ones that are heartbeats. */
-    Optional<String> streamLines(ApiRequest request, Consumer<String> consumer, Runnable onLine) {
         HttpResponse<InputStream> response = sendWithFailover(request, BodyHandlers.ofInputStream());
         try (var reader = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
             if (response.statusCode() >= HTTP_MULT_CHOICE) {
@@ -117,7 +113,6 @@ public final class ApiClient implements AutoCloseable {
             }
             String lastLine = null;
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                onLine.run();
                 if (!line.isBlank()) {
                     lastLine = line;
                     consumer.accept(line);
@@ -138,7 +133,13 @@ public final class ApiClient implements AutoCloseable {
         for (int attemptCount = 1; ; attemptCount++) {
             URI endpoint = selectEndpoint();
             try {
-                return sendToEndpoint(endpoint, request, handler);
+                HttpResponse<T> response = sendToEndpoint(endpoint, request, handler);
+                if (response.statusCode() != HTTP_UNAVAILABLE || attemptCount > 1 || !leaveUnreadyEndpoint(endpoint)) {
+                    return response;
+                }
+                if (response.body() instanceof InputStream body) {
+                    body.close();
+                }
             } catch (IOException e) {
 
                 boolean hadNoEffect = request.isReadOnly() || e instanceof ConnectException;
@@ -148,6 +149,29 @@ public final class ApiClient implements AutoCloseable {
                             "%s failed at %s: %s%s".formatted(request, endpoint, describeFailure(e), outcome), e);
                 }
             }
+        }
+    }
+
+    /** Selects a ready node if {@code endpoint} is not ready, as when it is cut off, and returns whether it did. */
+    private boolean leaveUnreadyEndpoint(URI endpoint) {
+        if (endpoints.size() == 1 || isReady(endpoint)) {
+            return false;
+        }
+        for (int index = 0; index < endpoints.size(); index++) {
+            if (!endpoints.get(index).equals(endpoint) && isReady(endpoints.get(index))) {
+                endpointIndex = index;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isReady(URI endpoint) {
+        var probe = ApiRequest.get(ApiPaths.READY).setTimeout(PROBE_TIMEOUTS.getFirst());
+        try {
+            return sendToEndpoint(endpoint, probe, BodyHandlers.discarding()).statusCode() < HTTP_MULT_CHOICE;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,17 +31,19 @@ public final class ConflictCursors {
                 : readState(file);
     }
 
+    /** Returns whether {@code site} is new and starts at its end. That holds only once, also across restarts. */
+    synchronized boolean registerSite(String site) {
+        return state.cursorsBySite().putIfAbsent(site, new TreeMap<>()) == null && state.startsAtEnd();
+    }
+
     synchronized void advanceCursor(ConflictFeedLine line) {
         state.cursorsBySite().computeIfAbsent(line.site(), _ -> new TreeMap<>()).put(line.partition(), line.cursor());
         isDirty = true;
     }
 
+    /** A partition without a cursor starts at its beginning. */
     synchronized ApiRequest addCursors(ApiRequest request, String site) {
-        var cursors = new ArrayList<>(
-                state.cursorsBySite().getOrDefault(site, Map.of()).values());
-        if (state.startsAtEnd()) {
-            cursors.add("now");
-        }
+        var cursors = state.cursorsBySite().getOrDefault(site, Map.of()).values();
         return cursors.isEmpty() ? request : request.setParameter("cursor", String.join(",", cursors));
     }
 

@@ -9,9 +9,7 @@ import io.twinsite.tools.ToolException;
 import io.twinsite.tools.terminal.Terminal;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -27,7 +25,6 @@ public final class ConflictFollower {
     private final ClusterFile cluster;
     private final ConflictCursors cursors;
     private final Consumer<ConflictFeedLine> consumer;
-    private final Map<ApiClient, Long> lastReadNanosByClient = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
     /** {@code consumer} gets one line at a time, before its cursor is saved. */
@@ -39,15 +36,15 @@ public final class ConflictFollower {
 
     /** Runs until it is interrupted or meets a failure that a retry cannot fix. */
     public void followSites(List<String> sites) throws InterruptedException {
-        cursors.saveCursors();
+        List<String> sitesStartingAtEnd =
+                sites.stream().filter(cursors::registerSite).toList();
         List<Thread> readers = sites.stream()
-                .map(site -> Thread.ofVirtual().start(() -> followSite(site)))
+                .map(site -> Thread.ofVirtual().start(() -> followSite(site, sitesStartingAtEnd.contains(site))))
                 .toList();
         try {
             while (true) {
                 waitForFailure();
                 cursors.saveCursors();
-                closeStalledClients();
             }
         } finally {
             readers.forEach(Thread::interrupt);
@@ -64,18 +61,16 @@ public final class ConflictFollower {
         }
     }
 
-    private void closeStalledClients() {
-        lastReadNanosByClient.forEach((client, lastReadNanos) -> {
-            if (System.nanoTime() - lastReadNanos > READ_TIMEOUT.toNanos()) {
-                client.close();
-            }
-        });
-    }
-
-    private void followSite(String site) {
+    private void followSite(String site, boolean startsAtEnd) {
         try {
+            if (startsAtEnd) {
+                seekToEnd(site);
+            }
             while (true) {
-                readResponse(site);
+                var request = ApiRequest.get(ApiPaths.CONFLICT_FEED)
+                        .setParameter("follow", true)
+                        .setParameter("heartbeat", HEARTBEAT_INTERVAL);
+                readResponse(site, cursors.addCursors(request, site));
                 Thread.sleep(RETRY_INTERVAL);
             }
         } catch (InterruptedException | RuntimeException | Error e) {
@@ -83,17 +78,20 @@ public final class ConflictFollower {
         }
     }
 
-    private void readResponse(String site) {
-        var request = ApiRequest.get(ApiPaths.CONFLICT_FEED)
-                .setParameter("follow", true)
-                .setParameter("heartbeat", HEARTBEAT_INTERVAL);
-        var client = ApiClient.forSite(cluster, site);
-        try (client) {
-            lastReadNanosByClient.put(client, System.nanoTime());
-            client.streamLines(
-                    cursors.addCursors(request, site),
-                    this::deliverLine,
-                    () -> lastReadNanosByClient.put(client, System.nanoTime()));
+    // A later attempt would skip the records in between, so there is only one.
+    private void seekToEnd(String site) {
+        if (!readResponse(site, ApiRequest.get(ApiPaths.CONFLICT_FEED).setParameter("cursor", "now"))) {
+            Terminal.printDiagnostic(
+                    "The end of the log at %s is unknown, so its records will follow from the oldest.".formatted(site));
+        }
+        cursors.saveCursors();
+    }
+
+    /** Returns false after a failure that a retry can fix. */
+    private boolean readResponse(String site, ApiRequest request) {
+        try (var client = ApiClient.forSite(cluster, site)) {
+            client.streamLines(request.setTimeout(READ_TIMEOUT), this::deliverLine);
+            return true;
         } catch (ToolException e) {
             if (e instanceof ApiException refusal
                     && refusal.getCode() != ProblemCode.UNAVAILABLE
@@ -101,8 +99,7 @@ public final class ConflictFollower {
                 throw e;
             }
             Terminal.printDiagnostic("Reconnecting to %s: %s".formatted(site, e.getMessage()));
-        } finally {
-            lastReadNanosByClient.remove(client);
+            return false;
         }
     }
 

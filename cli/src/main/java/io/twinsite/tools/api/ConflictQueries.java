@@ -15,6 +15,8 @@ import java.io.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the conflict records that match {@code filter}. */
@@ -39,8 +41,22 @@ public record ConflictQueries(ApiClient client, ConflictFilter filter) {
 
     /** Streams every record, and then the summary, to {@code writer} as JSON Lines. */
     public Summary exportRecords(Writer writer) {
+        return streamExport(line -> writeLine(writer, line));
+    }
+
+    /** Passes every record to {@code consumer}, in no particular order, or throws if a leader is unreachable. */
+    public void scanRecords(Consumer<ConflictJson> consumer) {
+        Summary summary = streamExport(line -> Optional.ofNullable(
+                        ApiJson.fromString(line, ConflictExportLine.class).conflict())
+                .ifPresent(consumer));
+        if (!summary.complete() && !summary.reachedAllPartitions()) {
+            throw new ToolException("cannot read the conflict log: " + String.join("; ", summary.notes()));
+        }
+    }
+
+    private Summary streamExport(Consumer<String> lineConsumer) {
         var request = ApiRequest.get(ApiPaths.CONFLICT_EXPORT).setParameters(filter.toParameters());
-        return client.streamLines(request, line -> writeLine(writer, line))
+        return client.streamLines(request, lineConsumer)
                 .map(lastLine ->
                         ApiJson.fromString(lastLine, ConflictExportLine.class).summary())
                 .orElseThrow(() -> new ToolException("the export is truncated: it ended without a summary"));

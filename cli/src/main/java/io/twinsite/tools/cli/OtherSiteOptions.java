@@ -11,6 +11,10 @@ final class OtherSiteOptions {
                     "Restore without checking the other site. Its writes that have not arrived then lose to the restore.")
     private boolean isIgnored;
 
+    boolean isIgnored() {
+        return isIgnored;
+    }
+
     ApiRequest addParameter(ApiRequest request) {
         return isIgnored ? request.setParameter("ignore_other_site", true) : request;
     }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.tools.ToolException;
+import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.backup.BackupDirectory;
 import io.twinsite.tools.backup.BackupRestorer;
+import io.twinsite.tools.backup.OtherSiteGuard;
 import io.twinsite.tools.backup.RestoreReport;
 import io.twinsite.tools.load.ContentClient;
 import io.twinsite.tools.report.BackupPrinter;
@@ -42,6 +44,9 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Mixin
     private final KeyPrefixOptions keyPrefix = new KeyPrefixOptions();
+
+    @Mixin
+    private final OtherSiteOptions otherSite = new OtherSiteOptions();
 
     @Mixin
     private final ConfirmationOptions confirmation = new ConfirmationOptions();
@@ -88,12 +93,24 @@ final class RestoreCommand implements Callable<Integer> {
             } else {
                 confirmation.confirmAction(
                         planText + "\nThe replaced bodies are not kept; `backup create` saves them.");
-                try (var client = new ContentClient(cluster, site)) {
-                    reportRestore(restorer.getBackupId(), restorer.restoreDocuments(client::sendWrite));
-                }
+                restoreDocuments(restorer, cluster, site);
             }
         }
         return ExitCode.OK;
+    }
+
+    private void restoreDocuments(BackupRestorer restorer, ClusterFile cluster, String site) {
+        try (var contentClient = new ContentClient(cluster, site);
+                var apiClient = ApiClient.forSite(cluster, site)) {
+            if (otherSite.isIgnored()) {
+                reportRestore(restorer.getBackupId(), restorer.restoreDocuments(contentClient::sendWrite));
+                return;
+            }
+            var guard = new OtherSiteGuard(apiClient, site, contentClient::sendWrite);
+            RestoreReport report = restorer.restoreDocuments(guard::sendWrite);
+            guard.checkWrites();
+            reportRestore(restorer.getBackupId(), report);
+        }
     }
 
     private void checkCompleteness(BackupRestorer restorer) {

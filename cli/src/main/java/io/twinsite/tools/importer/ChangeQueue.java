@@ -1,6 +1,6 @@
 package io.twinsite.tools.importer;
 
-import io.twinsite.protocol.http.ChangeJson;
+import io.twinsite.model.Key;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
 final class ChangeQueue {
     private static final class Entry {
         final long dueNanos;
-        ChangeJson change;
+        PendingImport change;
 
-        Entry(long dueNanos, ChangeJson change) {
+        Entry(long dueNanos, PendingImport change) {
             this.dueNanos = dueNanos;
             this.change = change;
         }
     }
 
-    private final LinkedHashMap<String, Entry> entries = new LinkedHashMap<>();
+    private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>();
     private final long delayNanos;
 
     ChangeQueue(Duration delay) {
@@ -26,7 +26,7 @@ final class ChangeQueue {
     }
 
     /** Returns the number of queued keys. */
-    synchronized int addChange(ChangeJson change, long nowNanos) {
+    synchronized int addChange(PendingImport change, long nowNanos) {
         Entry entry = entries.computeIfAbsent(change.key(), _ -> new Entry(nowNanos + delayNanos, change));
         if (change.cas() > entry.change.cas()) {
             entry.change = change;
@@ -34,8 +34,8 @@ final class ChangeQueue {
         return entries.size();
     }
 
-    synchronized @Nullable ChangeJson pollDueChange(long nowNanos) {
-        Map.Entry<String, Entry> first = entries.firstEntry();
+    synchronized @Nullable PendingImport pollDueChange(long nowNanos) {
+        Map.Entry<Key, Entry> first = entries.firstEntry();
         return first == null || first.getValue().dueNanos > nowNanos
                 ? null
                 : entries.pollFirstEntry().getValue().change;

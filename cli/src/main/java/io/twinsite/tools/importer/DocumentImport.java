@@ -1,8 +1,6 @@
 package io.twinsite.tools.importer;
 
-import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ApiJson;
-import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onCompletion receives the result on the client's event loop
  */
-record DocumentImport(KvClient client, ChangeJson change, boolean rewritesBody, Consumer<Result> onCompletion) {
+record DocumentImport(KvClient client, PendingImport change, boolean rewritesBody, Consumer<Result> onCompletion) {
     static final String ATTRIBUTE = "_import";
 
     /** Exceeds the longest time for which a lock defers the rewrite. */
@@ -37,17 +35,18 @@ record DocumentImport(KvClient client, ChangeJson change, boolean rewritesBody, 
 
     enum Result {
         IMPORTED,
-        /** The version was already imported, or it has been replaced, which the feed reports as another change. */
+        /** The version was already imported, or the document has been deleted. */
         SKIPPED,
+        /** The CAS has changed. If only a local attribute did, the feed reports no further write. */
+        CHANGED,
         FAILED
     }
 
     void start() {
-        // An import raises the CAS above the timestamp, so a change whose CAS equals it has not been imported.
-        if (!rewritesBody && change.cas() == change.version().timestamp()) {
+        if (!rewritesBody && !change.needsLookup()) {
             rewriteDocument(change.version(), change.cas(), null);
         } else {
-            var request = KvRequest.ofLookupIn(Key.of(change.key()), rewritesBody ? FULL_LOOKUP : METADATA_LOOKUP);
+            var request = KvRequest.ofLookupIn(change.key(), rewritesBody ? FULL_LOOKUP : METADATA_LOOKUP);
             client.submitRequest(request, TIMEOUT, this::handleLookup);
         }
     }
@@ -73,7 +72,7 @@ record DocumentImport(KvClient client, ChangeJson change, boolean rewritesBody, 
         var attribute = new PathSpec(PathSpec.UPSERT, PathSpec.FLAG_ATTRIBUTE, ATTRIBUTE, encodeVersion(version));
         List<PathSpec> specs =
                 body == null ? List.of(attribute) : List.of(attribute, new PathSpec(PathSpec.SET_BODY, 0, "", body));
-        client.submitRequest(KvRequest.ofMutateIn(Key.of(change.key()), specs, cas), TIMEOUT, this::reportResult);
+        client.submitRequest(KvRequest.ofMutateIn(change.key(), specs, cas), TIMEOUT, this::reportResult);
     }
 
     private static byte[] encodeVersion(VersionJson version) {
@@ -84,7 +83,8 @@ record DocumentImport(KvClient client, ChangeJson change, boolean rewritesBody, 
         onCompletion.accept(
                 switch (response.partitionOrStatus()) {
                     case KvStatus.SUCCESS -> Result.IMPORTED;
-                    case KvStatus.EXISTS, KvStatus.NOT_FOUND -> Result.SKIPPED;
+                    case KvStatus.EXISTS -> Result.CHANGED;
+                    case KvStatus.NOT_FOUND -> Result.SKIPPED;
                     default -> Result.FAILED;
                 });
     }

@@ -7,7 +7,6 @@ import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.kv.ClusterMap;
-import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.api.ApiRequest;
@@ -21,16 +20,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the change feed of some partitions with one response from each leader, and resumes after a failover. */
 final class FeedFollower implements AutoCloseable {
+    private static final String HEARTBEAT_INTERVAL = "5s";
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(500);
 
     /** Bounds the length of the request line, which carries one cursor for each partition. */
@@ -39,11 +39,12 @@ final class FeedFollower implements AutoCloseable {
     private final ClusterFile cluster;
     private final ImporterSettings settings;
     private final Supplier<ClusterMap> clusterMap;
-    private final Consumer<ChangeJson> consumer;
+    private final Consumer<PendingImport> consumer;
     private final Map<Integer, String> cursors = new ConcurrentHashMap<>();
     private final Map<Assignment, FeedStream> streams = new HashMap<>();
     private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("feed-supervisor").daemon().factory());
+    private final Future<?> supervisionTask;
     private volatile @Nullable String lastFailure;
 
     private record Assignment(URI nodeUrl, List<Integer> partitions) {}
@@ -60,12 +61,20 @@ final class FeedFollower implements AutoCloseable {
             ClusterFile cluster,
             ImporterSettings settings,
             Supplier<ClusterMap> clusterMap,
-            Consumer<ChangeJson> consumer) {
+            Consumer<PendingImport> consumer) {
         this.cluster = cluster;
         this.settings = settings;
         this.clusterMap = clusterMap;
         this.consumer = consumer;
-        var _ = supervisor.scheduleWithFixedDelay(this::updateStreams, 0, SUPERVISION_INTERVAL.toNanos(), NANOSECONDS);
+        if (settings.startsAtEnd()) {
+            fetchEndCursors();
+        }
+        supervisionTask =
+                supervisor.scheduleWithFixedDelay(this::updateStreams, 0, SUPERVISION_INTERVAL.toNanos(), NANOSECONDS);
+    }
+
+    Future<?> getSupervisionTask() {
+        return supervisionTask;
     }
 
     /** Returns and forgets the reason why a response last ended. */
@@ -81,6 +90,15 @@ final class FeedFollower implements AutoCloseable {
         streams.values().forEach(FeedStream::close);
     }
 
+    // Every later request resumes from a cursor, because another "now" would skip the changes in between.
+    private void fetchEndCursors() {
+        var request =
+                ApiRequest.get(ApiPaths.CHANGES).setParameter("kinds", "start").setParameter("cursor", "now");
+        try (var client = ApiClient.forSite(cluster, settings.site())) {
+            client.streamJsonLines(request, ChangeJson.class, line -> cursors.put(line.partition(), line.cursor()));
+        }
+    }
+
     private void updateStreams() {
         List<Assignment> assignments = assignPartitions(clusterMap.get());
         Map.copyOf(streams).forEach((assignment, stream) -> {
@@ -92,10 +110,9 @@ final class FeedFollower implements AutoCloseable {
         assignments.forEach(assignment -> streams.computeIfAbsent(assignment, this::openStream));
     }
 
-    // Consecutive partitions share a leader, so a contiguous range needs few responses and makes large batches.
     private List<Assignment> assignPartitions(ClusterMap map) {
         Map<Integer, List<Integer>> partitionsByLeader = settings.partitions()
-                .selectRange(map.leaderIndexes().length)
+                .selectItems(map.leaderIndexes().length)
                 .filter(partition -> map.leaderIndexes()[partition] != ClusterMap.NO_LEADER)
                 .boxed()
                 .collect(Collectors.groupingBy(partition -> map.leaderIndexes()[partition]));
@@ -119,15 +136,14 @@ final class FeedFollower implements AutoCloseable {
     }
 
     private ApiRequest createRequest(List<Integer> partitions) {
-        String cursor = Stream.concat(
-                        partitions.stream().map(cursors::get).filter(Objects::nonNull),
-                        settings.startsAtEnd() ? Stream.of("now") : Stream.empty())
-                .collect(Collectors.joining(","));
+        String cursor =
+                partitions.stream().map(cursors::get).filter(Objects::nonNull).collect(Collectors.joining(","));
         ApiRequest request = ApiRequest.get(ApiPaths.CHANGES)
                 .setParameter(
                         "partitions", partitions.stream().map(String::valueOf).collect(Collectors.joining(",")))
                 .setParameter("kinds", "put")
-                .setParameter("follow", true);
+                .setParameter("follow", true)
+                .setParameter("heartbeat", HEARTBEAT_INTERVAL);
         return cursor.isEmpty() ? request : request.setParameter("cursor", cursor);
     }
 
@@ -135,14 +151,13 @@ final class FeedFollower implements AutoCloseable {
         try {
             client.streamJsonLines(request, ChangeJson.class, change -> {
                 if (change.kind() != ChangeJson.Kind.LOST) {
-                    consumer.accept(change);
+                    consumer.accept(PendingImport.fromChange(change));
                 }
                 cursors.put(change.partition(), change.cursor());
             });
-        } catch (ToolException e) {
+        } catch (RuntimeException e) {
             if (e instanceof ApiException refusal) {
-                // An omitted cursor would start at the end with --from-now.
-                refusal.getPartitions().forEach(partition -> cursors.put(partition, partition + ".0"));
+                refusal.getPartitions().forEach(cursors::remove);
             }
             lastFailure = e.getMessage();
         }

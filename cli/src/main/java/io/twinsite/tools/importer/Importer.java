@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.twinsite.protocol.config.ClusterFile;
-import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.tools.Polling;
+import io.twinsite.tools.ToolException;
 import io.twinsite.tools.kv.KvClient;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -39,6 +41,7 @@ public final class Importer implements AutoCloseable {
     private final KvClient client;
     private final ChangeQueue queue;
     private final FeedFollower feed;
+    private final Future<?> importTask;
     private final LongAdder changeCount = new LongAdder();
     private final LongAdder importCount = new LongAdder();
     private final LongAdder failureCount = new LongAdder();
@@ -54,11 +57,23 @@ public final class Importer implements AutoCloseable {
         this.settings = settings;
         this.queue = new ChangeQueue(settings.delay());
         this.client = KvClient.connect(eventLoops.next(), cluster, settings.site());
-        this.feed = new FeedFollower(cluster, settings, client::getClusterMap, this::enqueueChange);
-        var _ = eventLoops.scheduleWithFixedDelay(this::startDueImports, 0, TICK_MILLIS, MILLISECONDS);
+        try {
+            this.feed = new FeedFollower(cluster, settings, client::getClusterMap, this::enqueueChange);
+        } catch (RuntimeException e) {
+            client.close();
+            KvClient.shutDownEventLoops(eventLoops);
+            throw e;
+        }
+        this.importTask = eventLoops.scheduleWithFixedDelay(this::startDueImports, 0, TICK_MILLIS, MILLISECONDS);
     }
 
+    /** Returns the counters, or throws if a periodic task has failed, after which nothing is imported. */
     public Statistics getStatistics() {
+        for (Future<?> task : List.of(importTask, feed.getSupervisionTask())) {
+            if (task.state() == Future.State.FAILED) {
+                throw new ToolException("the importer has stopped: " + task.exceptionNow(), task.exceptionNow());
+            }
+        }
         return new Statistics(
                 changeCount.sum(),
                 importCount.sum(),
@@ -78,7 +93,7 @@ public final class Importer implements AutoCloseable {
         KvClient.shutDownEventLoops(eventLoops);
     }
 
-    private void enqueueChange(ChangeJson change) {
+    private void enqueueChange(PendingImport change) {
         changeCount.increment();
         for (int size = queue.addChange(change, System.nanoTime()); size > MAX_QUEUED_KEYS; size = queue.getSize()) {
             Polling.sleep(BACKPRESSURE_DELAY);
@@ -95,7 +110,7 @@ public final class Importer implements AutoCloseable {
                 Math.min(MAX_ACTIVE_IMPORTS, activeImports.size() + computeStartLimit(nowNanos - lastTickNanos));
         lastTickNanos = nowNanos;
         while (activeImports.size() < maxActiveCount && unansweredCount.get() < MAX_UNANSWERED_IMPORTS) {
-            ChangeJson change = queue.pollDueChange(nowNanos);
+            PendingImport change = queue.pollDueChange(nowNanos);
             if (change == null) {
                 return;
             }
@@ -115,12 +130,14 @@ public final class Importer implements AutoCloseable {
         return MIN_STARTS_PER_TICK + (long) (queueFraction * queue.getSize());
     }
 
-    private void finishImport(long importId, ChangeJson change, DocumentImport.Result result) {
+    private void finishImport(long importId, PendingImport change, DocumentImport.Result result) {
         if (result == DocumentImport.Result.IMPORTED) {
             importCount.increment();
         } else if (result == DocumentImport.Result.FAILED) {
             failureCount.increment();
-            queue.addChange(change, System.nanoTime());
+            queue.addChange(change.withLookup(), System.nanoTime());
+        } else if (result == DocumentImport.Result.CHANGED) {
+            queue.addChange(change.withLookup(), System.nanoTime());
         }
         activeImports.remove(importId);
         unansweredCount.decrementAndGet();

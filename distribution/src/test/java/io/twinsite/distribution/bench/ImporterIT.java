@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.MetadataJson;
 import io.twinsite.protocol.http.VersionJson;
+import io.twinsite.tools.Share;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.importer.Importer;
+import io.twinsite.tools.importer.ImporterSettings;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,6 +68,63 @@ class ImporterIT {
         });
     }
 
+    @Test
+    void importsKeysThatAreNotUtf8() throws IOException {
+        List<String> keys = List.of("%FF".repeat(250), "m%FCller");
+        keys.forEach(key -> CLUSTER.getClient("west")
+                .fetchBytes(
+                        ApiRequest.put(ApiPaths.DOCUMENT.replace("{key}", key)).setBody("{}")));
+
+        runWithImporter(() -> Conditions.waitUntilAsserted(() -> assertThat(keys)
+                .allSatisfy(key -> assertThat(CLUSTER.getClient("west")
+                                .fetchJson(ApiRequest.get(ApiPaths.METADATA.replace("{key}", key)), MetadataJson.class)
+                                .attributes())
+                        .containsKey("_import"))));
+    }
+
+    @Test
+    void importsWriteWhoseOtherLocalAttributeChangesWithinDelay() {
+        try (var _ = startImporter(Share.WHOLE, false)) {
+            CLUSTER.putDocument("west", "scanned", "{}");
+            CLUSTER.getClient("west")
+                    .fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "scanned", "_scanned")
+                            .setBody("1"));
+            CLUSTER.waitForDocument("east", "scanned", "{}");
+
+            waitUntilImported("scanned");
+        }
+    }
+
+    @Test
+    void importerFromNowImportsItsShareOfWritesDuringFailover() {
+        Map<Boolean, List<String>> keysByShare = IntStream.range(0, 64)
+                .mapToObj(index -> "failover-" + index)
+                .collect(Collectors.partitioningBy(key -> Key.of(key).getPartition(16) % 2 == 0));
+        try (var _ = startImporter(new Share(0, 2), true)) {
+            CLUSTER.getNode("west-2").kill();
+            List.of(true, false)
+                    .forEach(isInShare -> keysByShare.get(isInShare).forEach(ImporterIT::putAcrossFailover));
+            keysByShare.get(true).forEach(key -> CLUSTER.waitForDocument("east", key, "{}"));
+
+            keysByShare.get(true).forEach(ImporterIT::waitUntilImported);
+            assertThat(keysByShare.get(false))
+                    .allMatch(key -> fetchMetadata("west", key).attributes().isEmpty());
+        }
+    }
+
+    private static void putAcrossFailover(String key) {
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getClient("west")
+                        .sendRequest(ApiRequest.put(ApiPaths.DOCUMENT, key).setBody("{}"))
+                        .statusCode())
+                .isEqualTo(200));
+    }
+
+    private static Importer startImporter(Share share, boolean startsAtEnd) {
+        return new Importer(
+                CLUSTER.getClusterFile(),
+                new ImporterSettings("west", share, startsAtEnd, false, ImporterSettings.DEFAULT_DELAY));
+    }
+
     private static void runWithImporter(Runnable action) throws IOException {
         Process importer = CLUSTER.createTwinsiteCommand("importer", "--site=west", "--delay=0s")
                 .redirectErrorStream(true)
@@ -76,8 +139,9 @@ class ImporterIT {
 
     private static void waitUntilImported(String key) {
         VersionJson expected = fetchMetadata("east", key).version();
-        Conditions.waitUntilAsserted(() -> assertThat(fetchMetadata("west", key).attributes())
-                .containsEntry("_import", ApiJson.MAPPER.valueToTree(expected)));
+        Conditions.waitUntilAsserted(
+                () -> assertThat(fetchMetadata("west", key).attributes().get("_import"))
+                        .hasToString(ApiJson.MAPPER.valueToTree(expected).toString()));
     }
 
     private static MetadataJson fetchMetadata(String site, String key) {

@@ -55,6 +55,25 @@ class BackupIT {
     private record DocumentState(ByteBuffer body, String flags, String attributes) {}
 
     @Test
+    void restoreNeverReplacesWriteThatHasNotArrived() {
+        CLUSTER.putDocument("east", "transit", "backed up");
+        createBackup();
+        CLUSTER.putDocument("east", "transit", "mistake");
+        CLUSTER.runTwinsite("replication", "pause").assertSuccess();
+        try {
+            CLUSTER.putDocument("west", "transit", "scanned");
+
+            assertThat(runBackup("restore", "--site=east", "--key-prefix=transit", "--yes")
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("nothing was restored");
+        } finally {
+            CLUSTER.runTwinsite("replication", "resume").assertSuccess();
+        }
+        CLUSTER.waitForDocument("east", "transit", "scanned");
+    }
+
+    @Test
     void undoesMassDeleteAtBothSites() throws IOException {
         sendShipmentRequests("east", key -> KvRequest.ofUpsert(key, getShipmentBody(key)));
         CLUSTER.putDocument("east", "truck-1", "old");

@@ -11,10 +11,13 @@ import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
+import io.twinsite.protocol.http.LockResult;
 import io.twinsite.protocol.http.WriteResult;
+import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.load.LoadResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,6 +171,57 @@ class DocumentCommandsIT {
         createConflict("followed-2", "loser");
 
         assertThat(followUntilKey(file, "followed-2")).doesNotContain("followed-1");
+    }
+
+    @Test
+    void followsAndExportsAttributeWithLineBreaks() throws Exception {
+        CLUSTER.putDocument("east", "indented", "{}");
+        CLUSTER.waitForDocument("west", "indented", "{}");
+        CLUSTER.getLink().cutLink();
+        CLUSTER.getClient("east")
+                .fetchBytes(
+                        ApiRequest.put(ApiPaths.ATTRIBUTE, "indented", "route").setBody("[\r\n\t1.10]\n"));
+        CLUSTER.putDocument("west", "indented", "winner");
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+
+        assertThat(runSuccessfully("conflicts", "export", "--key=indented").stdout())
+                .hasLineCount(2)
+                .contains("\"route\":[   1.10] ");
+        assertThat(followUntilKey(directory.resolve("cursors.json"), "indented"))
+                .contains("\"route\":[1.10]");
+    }
+
+    @Test
+    void followerSavesItsStartBeforePrintingAnyRecord() throws Exception {
+        Path cursorFile = directory.resolve("cursors.json");
+        var outputFile = directory.resolve("output.jsonl").toFile();
+        var client = CLUSTER.getClient("east");
+        CLUSTER.putDocument("east", "early", "{}");
+        Process process = CLUSTER.createTwinsiteCommand(
+                        "conflicts", "follow", "--site=east", "--cursor-file=" + cursorFile)
+                .redirectOutput(outputFile)
+                .start();
+        try {
+            waitUntil("a record is printed", () -> {
+                var lock = client.fetchJson(ApiRequest.post(ApiPaths.LOCK, "early"), LockResult.class);
+                client.fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "early")
+                        .setBody("loser")
+                        .setHeader("Prefer", "respond-async"));
+                client.fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "early")
+                        .setBody("winner")
+                        .setHeader("Lock-Token", String.valueOf(lock.token())));
+                return outputFile.length() > 0;
+            });
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+
+        assertThat(ApiJson.MAPPER
+                        .readTree(cursorFile.toFile())
+                        .at("/cursors_by_site/east")
+                        .size())
+                .isEqualTo(16);
     }
 
     @Test

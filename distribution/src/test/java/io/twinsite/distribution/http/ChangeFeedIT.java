@@ -10,6 +10,7 @@ import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ChangeJson.Kind;
+import io.twinsite.protocol.http.NodeFaults;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,30 @@ class ChangeFeedIT {
     @AfterEach
     void closeClient() {
         client.close();
+    }
+
+    @Test
+    void clientLeavesNodeThatIsCutOff() {
+        var request =
+                ApiRequest.get(ApiPaths.CHANGES).setParameter("follow", true).setParameter("heartbeat", "1s");
+        var firstLine = new CompletableFuture<String>();
+        var following = CompletableFuture.supplyAsync(
+                () -> client.streamLines(request, firstLine::complete), Thread::startVirtualThread);
+        assertThat(firstLine).succeedsWithin(Conditions.TIMEOUT);
+
+        client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS)
+                .setJsonBody(new NodeFaults(0, 0, List.of("east-2", "east-3"), false)));
+        try (var siteClient = ApiClient.forSite(CLUSTER.getClusterFile(), "east")) {
+            assertThat(following)
+                    .failsWithin(Conditions.TIMEOUT)
+                    .withThrowableOfType(ExecutionException.class)
+                    .withMessageContaining("truncated");
+            assertThat(fetchLines(siteClient, ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class))
+                    .isNotEmpty();
+        } finally {
+            client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS).setJsonBody(NodeFaults.NONE));
+            CLUSTER.waitUntilHealthy();
+        }
     }
 
     @Test

@@ -278,6 +278,16 @@ class ConflictApiIT {
     }
 
     @Test
+    void listsRecordThatTakesLongToCrossLink() {
+        createConflicts(CLUSTER, List.of("slow-link"), "l".repeat(1 << 20), "w".repeat(1 << 20));
+        CLUSTER.runTwinsite("link", "set", "--bandwidth=1Mbit").assertSuccess();
+
+        assertThat(listConflicts(east, Map.of("key", "slow-link", "scope", "all"))
+                        .size())
+                .isOne();
+    }
+
+    @Test
     void partialPurgeIsAmbiguous() {
         createConflicts(CLUSTER, List.of("partial-purge"), "older", "newer");
         CLUSTER.getLink().cutLink();

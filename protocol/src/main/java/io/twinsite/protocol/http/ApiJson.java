@@ -15,17 +15,24 @@ import com.fasterxml.jackson.databind.ser.impl.SimpleFilterProvider;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** Encodes and decodes the API's JSON documents. Decoding ignores unknown properties. */
 public final class ApiJson {
-    // The largest body in base64 exceeds Jackson's default limit of 20 million characters.
+    // The largest body in base64 exceeds Jackson's default limit of 20 million characters. An attribute may
+    // itself have the default maximum depth.
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(2 * Limits.MAX_BODY_BYTES)
+                    .maxNestingDepth(2 * StreamReadConstraints.DEFAULT_MAX_DEPTH)
                     .build())
             .build();
 
@@ -49,6 +56,15 @@ public final class ApiJson {
     }
 
     public static <T> T fromBytes(byte[] json, Class<T> type) {
+        return readValue(new InputStreamReader(new ByteArrayInputStream(json), UTF_8.newDecoder()), type);
+    }
+
+    public static <T> T fromString(String json, Class<T> type) {
+        return readValue(new StringReader(json), type);
+    }
+
+    // The store validates attributes as characters. Jackson's byte parser rejects some names that this accepts.
+    private static <T> T readValue(Reader json, Class<T> type) {
         try {
             return MAPPER.readValue(json, type);
         } catch (IOException exception) {
@@ -56,18 +72,23 @@ public final class ApiJson {
         }
     }
 
-    public static <T> T fromString(String json, Class<T> type) {
-        return fromBytes(json.getBytes(UTF_8), type);
-    }
-
     /** Returns the attributes by name. The store has validated each value, so it is embedded as written. */
     public static Map<String, JsonNode> toAttributeValues(Attributes... attributeSets) {
+        return embedValues(UnaryOperator.identity(), attributeSets);
+    }
+
+    /** Like {@link #toAttributeValues}, for JSON Lines. Line breaks and tabs occur only between tokens, and become spaces. */
+    public static Map<String, JsonNode> toSingleLineAttributeValues(Attributes attributes) {
+        return embedValues(json -> json.replace('\n', ' ').replace('\r', ' ').replace('\t', ' '), attributes);
+    }
+
+    private static Map<String, JsonNode> embedValues(UnaryOperator<String> formatter, Attributes... attributeSets) {
         var values = new TreeMap<String, JsonNode>();
         for (Attributes attributes : attributeSets) {
             attributes
                     .toMap()
-                    .forEach((name, json) ->
-                            values.put(name, MAPPER.getNodeFactory().rawValueNode(new RawValue(json))));
+                    .forEach((name, json) -> values.put(
+                            name, MAPPER.getNodeFactory().rawValueNode(new RawValue(formatter.apply(json)))));
         }
         return values;
     }

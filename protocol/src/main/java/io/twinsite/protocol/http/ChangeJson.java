@@ -1,24 +1,37 @@
 package io.twinsite.protocol.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One line of the change feed.
  *
  * @param cursor is opaque, and resumes {@code partition} after this change
+ * @param keyBase64 the exact key, unless it is UTF-8
  * @param coalesced whether the line stands for changes that are no longer retained: writes, imports or both
  */
 public record ChangeJson(
         int partition,
         String cursor,
         String key,
+
+        @JsonProperty("key_base64") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        String keyBase64,
+
         Kind kind,
         VersionJson version,
         @DecimalString long cas,
         boolean coalesced) {
-    /** An {@code IMPORT} changed only local attributes. A {@code LOST} line has no version or CAS, and may have no key. */
+    /**
+     * An {@code IMPORT} changed only local attributes. A {@code LOST} line has no version or CAS, and may have no key. A
+     * {@code START} line has only the cursor of a partition that starts at its end.
+     */
     public enum Kind {
         PUT,
         DELETE,
         IMPORT,
-        LOST
+        LOST,
+        START
     }
 }

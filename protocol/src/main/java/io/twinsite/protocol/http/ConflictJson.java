@@ -2,6 +2,7 @@ package io.twinsite.protocol.http;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public record ConflictJson(
             boolean bodyDiscarded,
             boolean bodyPending,
             long flags,
+
+            @JsonDeserialize(contentUsing = AttributeValueDeserializer.class)
             Map<String, JsonNode> attributes) {}
 
     /**
@@ -45,7 +48,9 @@ public record ConflictJson(
             @Nullable Boolean deleted,
             @JsonProperty("body_base64") @Nullable String bodyBase64,
             @Nullable Long flags,
-            @Nullable Map<String, JsonNode> attributes) {
+
+            @JsonDeserialize(contentUsing = AttributeValueDeserializer.class) @Nullable
+            Map<String, JsonNode> attributes) {
         public Winner {
             // A node of an earlier release sends no state.
             bodyState = Objects.requireNonNullElse(bodyState, BodyState.NOT_RECORDED);

@@ -1,6 +1,7 @@
 package io.twinsite.protocol.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.Map;
 
 /**
@@ -15,4 +16,6 @@ public record MetadataJson(
         String cas,
         boolean deleted,
         boolean locked,
+
+        @JsonDeserialize(contentUsing = AttributeValueDeserializer.class)
         Map<String, JsonNode> attributes) {}

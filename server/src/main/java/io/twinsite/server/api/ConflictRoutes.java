@@ -105,7 +105,7 @@ final class ConflictRoutes {
         ConflictQuery query = parseQuery(request.parameters(), this::readRunningMillis, "all", "site");
         return ApiResponse.ofJsonLines(stream -> {
             var countsByBodyState = new EnumMap<ConflictRecord.BodyState, Long>(ConflictRecord.BodyState.class);
-            conflictLog.scanConflicts(query, conflicts -> {
+            stream.runWithPadding(() -> conflictLog.scanConflicts(query, conflicts -> {
                 synchronized (stream) {
                     for (ConflictRecord conflict : conflicts) {
                         stream.writeLine(new ConflictExportLine(JsonViews.toConflictJson(conflict), null));
@@ -113,7 +113,7 @@ final class ConflictRoutes {
                     }
                     stream.flush();
                 }
-            });
+            }));
             stream.writeLine(new ConflictExportLine(null, summarizeExport(query, countsByBodyState)));
         });
     }

@@ -45,7 +45,7 @@ public final class JsonViews {
                 bodyState == ConflictRecord.BodyState.DISCARDED,
                 bodyState == ConflictRecord.BodyState.PENDING,
                 Integer.toUnsignedLong(content.flags()),
-                ApiJson.toAttributeValues(content.userAttributes()));
+                ApiJson.toSingleLineAttributeValues(content.userAttributes()));
         var winner = toWinnerJson(conflict.winnerVersion(), conflict.winnerVector(), conflict.winnerContent());
         return new ConflictJson(
                 ConflictId.fromRecord(conflict).toString(),
@@ -76,7 +76,7 @@ public final class JsonViews {
                 winner.state() == WinnerContent.State.DELETED,
                 Base64.getEncoder().encodeToString(content.body()),
                 Integer.toUnsignedLong(content.flags()),
-                ApiJson.toAttributeValues(content.userAttributes()));
+                ApiJson.toSingleLineAttributeValues(content.userAttributes()));
     }
 
     static String formatTime(long epochMillis) {

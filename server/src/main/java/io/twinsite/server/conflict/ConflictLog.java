@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** Queries and purges the conflict logs of both sites. */
 public final class ConflictLog {
     private static final Policy PURGE_POLICY = new Policy(Policy.QUERY.retryTimeout(), Duration.ofMinutes(30), true);
+    // One record holds up to 40 MiB, and other answers wait behind it on the link. A call still fails as soon as its
+    // connection closes or its leader changes.
+    private static final Policy CROSS_SITE_POLICY =
+            new Policy(Policy.QUERY.retryTimeout(), Duration.ofMinutes(10), true);
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_CONCURRENT_MERGES = 4;
     private static final int MAX_CONCURRENT_BODY_READS = 64;
@@ -109,7 +113,7 @@ public final class ConflictLog {
     }
 
     public Optional<ConflictRecord> findConflict(Site site, ConflictId id) {
-        return Optional.ofNullable(router.callLeader(site, id.key(), findProcedure, id, Policy.QUERY)
+        return Optional.ofNullable(router.callLeader(site, id.key(), findProcedure, id, selectPolicy(site))
                 .conflict());
     }
 
@@ -135,7 +139,7 @@ public final class ConflictLog {
                         site,
                         purgeHistoryProcedure,
                         partitions -> new Selection(partitions, query.getFilter()),
-                        Policy.QUERY)
+                        selectPolicy(site))
                 .stream()
                 .flatMap(history -> history.ranges().stream()));
     }
@@ -180,7 +184,7 @@ public final class ConflictLog {
                         new Selection(ledPartitions, query.getFilter()),
                         cursor,
                         limitFunction.applyAsInt(ledPartitions)),
-                Policy.QUERY);
+                selectPolicy(site));
         query.recordMissingPartitions(batches);
         batches.results().forEach(result -> query.recordLoss(site, result.lossMillis()));
         return batches.results();
@@ -223,6 +227,10 @@ public final class ConflictLog {
         SiteResults<R> results = router.callLeaders(site, partitions, procedure, argumentFactory, policy);
         query.recordMissingPartitions(results);
         return results.results();
+    }
+
+    private Policy selectPolicy(Site site) {
+        return site == router.getLocalSite() ? Policy.QUERY : CROSS_SITE_POLICY;
     }
 
     private List<Integer> selectPartitions(ConflictFilter filter) {

@@ -1,5 +1,7 @@
 package io.twinsite.server.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -8,6 +10,7 @@ import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a change in the format of {@link io.twinsite.protocol.http.ChangeJson}, without objects or strings. */
@@ -15,6 +18,7 @@ final class ChangeEncoder {
     private static final SerializableString PARTITION = new SerializedString("partition");
     private static final SerializableString CURSOR = new SerializedString("cursor");
     private static final SerializableString KEY = new SerializedString("key");
+    private static final SerializableString KEY_BASE64 = new SerializedString("key_base64");
     private static final SerializableString KIND = new SerializedString("kind");
     private static final SerializableString VERSION = new SerializedString("version");
     private static final SerializableString TIMESTAMP = new SerializedString("timestamp");
@@ -49,14 +53,30 @@ final class ChangeEncoder {
         }
     }
 
-    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key)
-            throws IOException {
+    /** Writes the line with the cursor of a partition that starts at its end. */
+    void writeStart(JsonGenerator generator, int partition, ChangeCursor cursor) {
+        try {
+            startObject(generator, partition, cursor);
+            generator.writeFieldName(KIND);
+            generator.writeString("start");
+            generator.writeEndObject();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor) throws IOException {
         generator.writeStartObject();
         generator.writeFieldName(PARTITION);
         generator.writeNumber(partition);
         generator.writeFieldName(CURSOR);
         FeedRequest.appendCursor(text, partition, cursor);
         flushText(generator);
+    }
+
+    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key)
+            throws IOException {
+        startObject(generator, partition, cursor);
         generator.writeFieldName(KEY);
         if (key == null) {
             generator.writeNull();
@@ -100,7 +120,12 @@ final class ChangeEncoder {
         byte[] bytes = key.getBytes();
         for (byte value : bytes) {
             if (value < 0) {
-                generator.writeString(key.toString());
+                String keyText = key.toString();
+                generator.writeString(keyText);
+                if (!Arrays.equals(keyText.getBytes(UTF_8), bytes)) {
+                    generator.writeFieldName(KEY_BASE64);
+                    generator.writeBinary(bytes);
+                }
                 return;
             }
         }

@@ -75,7 +75,7 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
     }
 
     @Override
-    public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, Page page) {
+    public void writePage(LineStream stream, int partition, @Nullable ChangeCursor previousCursor, Page page) {
         if (page.items().isEmpty()) {
             // A client that starts at the end needs this cursor to resume without missing a record.
             writeLine(stream, partition, new Item(page.nextCursor(), null, null));

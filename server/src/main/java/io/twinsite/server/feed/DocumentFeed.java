@@ -37,7 +37,15 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
     @Override
-    public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, ChangePage page) {
+    public void writePage(LineStream stream, int partition, @Nullable ChangeCursor previousCursor, ChangePage page) {
+        if (previousCursor == null) {
+            // The page at a partition's end is empty.
+            if (request.includesStartLines()) {
+                encoder.writeStart(stream.getGenerator(), partition, page.nextCursor());
+                stream.endLine();
+            }
+            return;
+        }
         page.lostRecords().forEach(lost -> {
             // Only the page's last line may advance the cursor.
             boolean isLastLine = page.changes().isEmpty() && page.lostRecords().size() == 1;

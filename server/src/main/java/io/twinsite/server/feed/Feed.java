@@ -22,5 +22,6 @@ interface Feed<P extends FeedPage> {
     /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
     boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);
 
-    void writePage(LineStream stream, int partition, ChangeCursor previousCursor, P page);
+    /** {@code previousCursor} is null for the first page of a partition that starts at its end. */
+    void writePage(LineStream stream, int partition, @Nullable ChangeCursor previousCursor, P page);
 }

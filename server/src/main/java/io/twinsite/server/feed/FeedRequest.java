@@ -20,18 +20,21 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a change feed request.
  *
  * @param partitions null for the partitions that this node leads
+ * @param includesStartLines whether {@code kinds} lists {@code start}
  * @param startsNow whether a partition without a cursor starts at its end instead of its beginning
  * @param heartbeat the interval between empty lines; zero for none
  */
 record FeedRequest(
         @Nullable Set<Integer> partitions,
         Set<Change.Kind> kinds,
+        boolean includesStartLines,
         Map<Integer, ChangeCursor> cursors,
         boolean startsNow,
         boolean follow,
         Duration heartbeat) {
     private static final String LED_PARTITIONS = "led";
     private static final String NOW = "now";
+    private static final String START_KIND = "start";
     private static final Pattern CURSOR = Pattern.compile("(\\d{1,9})\\.(.+)");
 
     static FeedRequest fromParameters(Parameters parameters, int partitionCount) {
@@ -42,6 +45,10 @@ record FeedRequest(
         return new FeedRequest(
                 partitions.equals(LED_PARTITIONS) ? null : parsePartitions(partitions, partitionCount),
                 parameters.findValue("kinds", FeedRequest::parseKinds).orElse(Set.of(Change.Kind.values())),
+                parameters
+                        .findValue("kinds", FeedRequest::splitList)
+                        .orElse(List.of())
+                        .contains(START_KIND),
                 parseCursors(cursors, partitionCount),
                 cursors.contains(NOW),
                 parameters.getFlag("follow"),
@@ -77,12 +84,14 @@ record FeedRequest(
 
     private static Set<Change.Kind> parseKinds(String text) {
         return splitList(text).stream()
+                .filter(name -> !name.equals(START_KIND))
                 .map(name -> switch (name) {
                     case "put" -> Change.Kind.PUT;
                     case "delete" -> Change.Kind.DELETE;
                     case "import" -> Change.Kind.IMPORT;
                     default ->
-                        throw ApiException.ofInvalidRequest("kinds must list put, delete or import: kinds=" + text);
+                        throw ApiException.ofInvalidRequest(
+                                "kinds must list put, delete, import or start: kinds=" + text);
                 })
                 .collect(Collectors.toSet());
     }

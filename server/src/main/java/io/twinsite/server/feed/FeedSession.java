@@ -18,9 +18,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one feed response. It polls only as fast as the client reads, so a slow client costs no memory. */
 final class FeedSession<P extends FeedPage> {
+    // Outlasts an election.
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
     private static final long MAX_POLL_INTERVAL_MILLIS = 200;
 
@@ -35,6 +38,9 @@ final class FeedSession<P extends FeedPage> {
     private final Set<Integer> unfinishedPartitions = new HashSet<>();
     private final Map<Integer, ChangeCursor> cursors;
     private SiteResults<? extends Feed.Result<P>> poll;
+    /** Null while every partition answers. */
+    private @Nullable Deadline leaderDeadline;
+
     private Deadline nextFullPoll = Deadline.fromNow(Duration.ZERO);
 
     /** Makes the first poll, so that a feed that starts now holds every write made after its response began. */
@@ -47,6 +53,10 @@ final class FeedSession<P extends FeedPage> {
             partitions.forEach(partition -> cursors.putIfAbsent(partition, ChangeCursor.START));
         }
         poll = pollPartitions();
+        if (poll.results().isEmpty()) {
+            // A refusal sends the client of a node that reaches no leader to another node.
+            poll = pollAllPartitions();
+        }
     }
 
     /** Writes pages until all are delivered or, when following, until {@code shouldStop} or a disconnect. */
@@ -79,14 +89,33 @@ final class FeedSession<P extends FeedPage> {
     }
 
     private SiteResults<? extends Feed.Result<P>> pollPartitions() {
-        if (request.follow() && cursors.keySet().containsAll(partitions)) {
-            return feed.readPages(selectPartitionsToPoll(), cursors, PollMode.FOLLOW);
+        if (!request.follow() || !cursors.keySet().containsAll(partitions)) {
+            return pollAllPartitions();
         }
+        Collection<Integer> polledPartitions = selectPartitionsToPoll();
+        var results = feed.readPages(polledPartitions, cursors, PollMode.FOLLOW);
+        if (results.missingPartitions().isEmpty()) {
+            if (polledPartitions.size() == partitions.size()) {
+                leaderDeadline = null;
+            }
+        } else if (leaderDeadline == null) {
+            leaderDeadline = Deadline.fromNow(LEADER_TIMEOUT);
+        } else if (leaderDeadline.hasExpired()) {
+            requireAllPartitions(results);
+        }
+        return results;
+    }
+
+    private SiteResults<? extends Feed.Result<P>> pollAllPartitions() {
         var results = feed.readPages(partitions, cursors, PollMode.LINEARIZABLE);
+        requireAllPartitions(results);
+        return results;
+    }
+
+    private static void requireAllPartitions(SiteResults<?> results) {
         results.describeMissingPartitions().ifPresent(description -> {
             throw new ApiException(ProblemCode.UNAVAILABLE, description);
         });
-        return results;
     }
 
     // Feed.isUnchanged may be stale, so each partition is still polled as often as in an idle feed.
@@ -107,7 +136,7 @@ final class FeedSession<P extends FeedPage> {
         unfinishedPartitions.clear();
         for (Feed.Result<P> result : poll.results()) {
             result.pages().forEach((partition, page) -> {
-                feed.writePage(stream, partition, cursors.getOrDefault(partition, ChangeCursor.START), page);
+                feed.writePage(stream, partition, cursors.get(partition), page);
                 cursors.put(partition, page.nextCursor());
                 pages.add(page);
                 if (page.hasMore()) {

@@ -14,10 +14,13 @@ import io.twinsite.protocol.http.ProblemCode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** The body of a JSON Lines response. Writing blocks while the client is slow, so at most one chunk is buffered. */
 public final class LineStream {
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final long PADDING_INTERVAL_SECONDS = 10;
 
     private final Channel channel;
     private final ByteBuf chunk = Unpooled.buffer();
@@ -63,6 +66,25 @@ public final class LineStream {
         if (chunk.writeByte('\n').readableBytes() >= CHUNK_BYTES) {
             flush();
         }
+    }
+
+    /**
+     * Runs {@code writer}, and meanwhile sends a space between lines at intervals, which restarts a client's read timeout.
+     * {@code writer} must hold this stream's monitor whenever it uses the stream.
+     */
+    public void runWithPadding(Runnable writer) {
+        try (var timer =
+                Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
+            // The task fails only after a disconnect, which the writer detects too.
+            var _ = timer.scheduleWithFixedDelay(
+                    this::sendPadding, PADDING_INTERVAL_SECONDS, PADDING_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            writer.run();
+        }
+    }
+
+    private synchronized void sendPadding() {
+        chunk.writeByte(' ');
+        flush();
     }
 
     /** Sends the buffered lines. Throws if the client has disconnected, even if there are none. */

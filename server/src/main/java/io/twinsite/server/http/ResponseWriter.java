@@ -69,10 +69,16 @@ final class ResponseWriter {
         var head = new DefaultHttpResponse(request.protocolVersion(), response.status(), response.headers());
         HttpUtil.setTransferEncodingChunked(head, isChunked);
         HttpUtil.setKeepAlive(head, keepAlive);
+        if (!isChunked) {
+            channel.pipeline().addLast(new ResetOnClose());
+        }
         if (writeMessage(head) && !request.method().equals(HttpMethod.HEAD)) {
             var stream = new LineStream(channel);
             streamer.accept(stream);
             stream.flush();
+        }
+        if (!isChunked && channel.isActive()) {
+            channel.pipeline().remove(ResetOnClose.class);
         }
         return writeMessage(LastHttpContent.EMPTY_LAST_CONTENT) && keepAlive;
     }

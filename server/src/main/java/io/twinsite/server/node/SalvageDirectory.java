@@ -163,6 +163,6 @@ public final class SalvageDirectory implements SalvageStore {
                 write.kind().isTombstone(),
                 write.kind() == Mutation.Kind.PUT ? Base64.getEncoder().encodeToString(content.body()) : null,
                 Integer.toUnsignedLong(content.flags()),
-                ApiJson.toAttributeValues(content.userAttributes()));
+                ApiJson.toSingleLineAttributeValues(content.userAttributes()));
     }
 }

@@ -71,7 +71,7 @@ public final class ReplicationRoutes {
         request.requireSite(site);
         for (Site checkedSite : List.of(site, site.getPeer())) {
             SiteResults<StreamReport> reports = commands.collectReports(checkedSite);
-            requireComplete(reports, "a rebuild needs every partition of both sites");
+            requireComplete(reports, ProblemCode.UNAVAILABLE, "a rebuild needs every partition of both sites");
             int pausedCount = countStreams(reports, StreamSummary::paused);
             if (pausedCount > 0) {
                 throw new ApiException(
@@ -91,7 +91,9 @@ public final class ReplicationRoutes {
 
     private ApiResponse executeCommand(Action action, long bytesPerSecond) {
         requireComplete(
-                commands.executeCommand(action, bytesPerSecond), "some partitions did not take the command; repeat it");
+                commands.executeCommand(action, bytesPerSecond),
+                ProblemCode.AMBIGUOUS,
+                "some partitions did not take the command; repeat it");
         return ApiResponse.ofJson(new ReplicationControlResult(site.getName(), partitionCount));
     }
 
@@ -113,9 +115,9 @@ public final class ReplicationRoutes {
                 .count();
     }
 
-    private static void requireComplete(SiteResults<?> results, String consequence) {
+    private static void requireComplete(SiteResults<?> results, ProblemCode code, String consequence) {
         results.describeMissingPartitions().ifPresent(description -> {
-            throw new ApiException(ProblemCode.UNAVAILABLE, consequence + ": " + description);
+            throw new ApiException(code, consequence + ": " + description);
         });
     }
 }

@@ -46,6 +46,7 @@ class ChangeEncoderTest {
                     1023,
                     "1023." + cursor,
                     key.toString(),
+                    key.equals(KEYS.getLast()) ? "Yf8=" : null,
                     ChangeJson.Kind.valueOf(kind.name()),
                     VersionJson.fromVersion(version),
                     Long.MAX_VALUE,

@@ -3,6 +3,7 @@ package io.twinsite.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -119,6 +121,15 @@ class HttpServerTest {
     }
 
     @Test
+    void resetsConnectionOnlyIfStreamWithoutChunksFails() throws IOException {
+        assertThat(exchange(formatHead("GET /line", Role.ADMIN).replace("HTTP/1.1", "HTTP/1.0")))
+                .endsWith("\r\n\r\n1\n");
+        assertThatThrownBy(() ->
+                        exchange(formatHead("GET /line?fail=true", Role.ADMIN).replace("HTTP/1.1", "HTTP/1.0")))
+                .isInstanceOf(SocketException.class);
+    }
+
+    @Test
     void timesOutStalledUploadAndReleasesItsBudget() throws IOException {
         startServer(SHORT_TIMEOUT);
         String request = formatPut(BUFFER_BYTES);
@@ -142,6 +153,18 @@ class HttpServerTest {
 
     private void startServer(Duration transferTimeout) {
         List<Route> routes = List.of(
+                new Route(
+                        HttpMethod.GET,
+                        "/line",
+                        Permission.READ,
+                        request -> ApiResponse.ofJsonLines(stream -> {
+                            stream.writeLine(1);
+                            stream.flush();
+                            if (request.parameters().getFlag("fail")) {
+                                throw ApiException.ofInvalidRequest("fail=true");
+                            }
+                        }),
+                        "fail"),
                 new Route(
                         HttpMethod.POST,
                         "/large",

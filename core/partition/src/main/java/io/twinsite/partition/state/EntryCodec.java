@@ -8,6 +8,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,7 +28,7 @@ public final class EntryCodec {
     private static final int REMOVE_SEQUENCED_DOCUMENT = 13;
     private static final int LOSE_CONTENT = 20;
 
-    /** Release 0.1.1 logged a removal's change sequence as a record of this table, directly before the removal. */
+    /** Format version 1 logs a removal's change sequence as a record of this table, directly before the removal. */
     private static final int REMOVED_SEQUENCE_TABLE_ID = 9;
 
     private EntryCodec() {}
@@ -177,6 +178,13 @@ public final class EntryCodec {
 
     private static void writeRemoval(int formatVersion, Effect.RemoveDocument remove, ByteWriter writer) {
         boolean hasSequence = formatVersion >= ClusterVersion.V2;
+        if (!hasSequence) {
+            // A replica of release 0.1.0 stores this record and never reads it.
+            byte[] sequence = ByteBuffer.allocate(Long.BYTES)
+                    .putLong(remove.changeSequence())
+                    .array();
+            writeRecord(new Effect.SetRecord(REMOVED_SEQUENCE_TABLE_ID, new byte[0], sequence), writer);
+        }
         writer.writeByte(hasSequence ? REMOVE_SEQUENCED_DOCUMENT : REMOVE_DOCUMENT);
         remove.key().writeTo(writer);
         if (hasSequence) {

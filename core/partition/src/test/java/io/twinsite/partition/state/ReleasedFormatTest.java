@@ -48,7 +48,7 @@ class ReleasedFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,010004016B", "2,02000D016B07"})
+    @CsvSource({"1,010006090008000000000000000704016B", "2,02000D016B07"})
     void encodesRemovalInFormatOfActiveVersion(int formatVersion, String expectedHex) {
         byte[] entry =
                 encodeEntry(formatVersion, new PartitionHeader(), List.of(new Effect.RemoveDocument(Key.of("k"), 7)));
