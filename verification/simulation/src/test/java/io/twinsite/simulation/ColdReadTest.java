@@ -5,8 +5,13 @@ import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.Condition;
@@ -97,6 +102,31 @@ class ColdReadTest {
         assertThat(found.document().metadata().version().site()).isEqualTo(EAST);
         assertThat(found.document().metadata().localAttributes().findJson("_import"))
                 .isEqualTo("2");
+    }
+
+    @Test
+    void refusesSwapOfLoserWhoseDocumentWasNotPrefetched() {
+        putDocuments(WEST);
+        evictAllDocuments();
+        Key key = createKey(0);
+        var stream = cluster.findLeader(cluster.getGroup(WEST, key))
+                .orElseThrow()
+                .partition()
+                .getInboundStream();
+        var version = new Version(1, EAST);
+        var loser = new Mutation(
+                stream.getAcceptedSequence() + 1,
+                Mutation.Kind.PUT,
+                key,
+                version,
+                VersionVector.EMPTY.withVersion(version),
+                Content.EMPTY,
+                0);
+
+        assertThat(stream.compareAndSwap(loser, stream.readMetadata(key).cas(), Resolution.LOST))
+                .isFalse();
+
+        assertThat(scenario.getDocument(WEST, 0)).isInstanceOf(Response.Found.class);
     }
 
     @Test

@@ -23,6 +23,8 @@ import io.twinsite.partition.repair.DamageGuard;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.NotResidentException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +156,9 @@ public final class InboundStream {
         if (isReplayed(mutation)) {
             return true;
         }
-        var current = findMetadata(mutation.key(), needsRead(mutation, resolution));
+        var current = resolution == Resolution.LOST
+                ? findResidentMetadata(mutation.key())
+                : findMetadata(mutation.key(), needsRead(mutation, resolution));
         if (current == null || current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
             return false;
@@ -209,6 +213,18 @@ public final class InboundStream {
     private @Nullable DocumentMetadata findMetadata(Key key, boolean needsRead) {
         var cached = needsRead ? null : findCachedMetadata(key);
         return cached != null ? cached : damageGuard.findResolvableMetadata(key);
+    }
+
+    // A mutation that would have won at its prefetch has had no load, and a local write may have overtaken it since.
+    private @Nullable DocumentMetadata findResidentMetadata(Key key) {
+        try {
+            return state.getContext()
+                    .getStorage()
+                    .readResident(() -> Optional.ofNullable(damageGuard.findResolvableMetadata(key)))
+                    .orElse(null);
+        } catch (NotResidentException _) {
+            return null;
+        }
     }
 
     private @Nullable DocumentMetadata findCachedMetadata(Key key) {
