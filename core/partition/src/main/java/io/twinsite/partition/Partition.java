@@ -12,6 +12,7 @@ import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.OutboundStream;
@@ -28,6 +29,7 @@ import io.twinsite.raft.SnapshotImport;
 import io.twinsite.raft.StateMachine;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one partition. Only its shard's thread may use it, and all callbacks run there. */
@@ -39,6 +41,7 @@ public final class Partition implements StateMachine {
     private final ReplicaRecords records;
     private @Nullable PartitionLeader leader;
     private long requestCount;
+    private LongConsumer applyListener = _ -> {};
 
     /** Opens the replica of partition {@code index} from the shard's storage. */
     public Partition(int index, ShardContext context, ReplicatedLog log) {
@@ -162,6 +165,11 @@ public final class Partition implements StateMachine {
         return requestCount;
     }
 
+    /** Sets a listener that receives the index of each applied entry, for the simulator's checkers. */
+    public void setApplyListener(LongConsumer applyListener) {
+        this.applyListener = applyListener;
+    }
+
     public boolean isLeader() {
         return leader != null;
     }
@@ -185,9 +193,13 @@ public final class Partition implements StateMachine {
     public void apply(long index, byte[] payload) {
         if (payload.length > 0) {
             applyProposal(index, payload);
+            if (!state.getFragments().hasIncompleteEntry() && StreamIdentity.isProposerVerified(state.getHeader())) {
+                log.confirmHistory(index);
+            }
         } else if (!state.getFragments().hasIncompleteEntry()) {
             state.getStorage().markApplied(index);
         }
+        applyListener.accept(index);
     }
 
     @Override
@@ -208,6 +220,13 @@ public final class Partition implements StateMachine {
         var oldLeader = requireLeader();
         leader = null;
         oldLeader.close();
+    }
+
+    @Override
+    public void onFollowerRecovered() {
+        if (isServing()) {
+            getOutboundStream().getIdentity().logVerification();
+        }
     }
 
     @Override

@@ -63,7 +63,11 @@ final class Bootstrap {
             replica.setHistoryId(createHistoryId(replica.shard));
         }
         long wallSeconds = TimeUnit.MILLISECONDS.toSeconds(replica.shard.getWallMillis());
-        appendFirstEntry(replica, RecoveryEpochs.createFirstTerm(replica.getTerm(), wallSeconds), membership);
+        int memberIndex = (int) replica.getMemberships().getLatest().getMembers().stream()
+                .filter(nodeId -> nodeId < replica.shard.nodeId)
+                .count();
+        appendFirstEntry(
+                replica, RecoveryEpochs.createFirstTerm(replica.getTerm(), wallSeconds, memberIndex), membership);
     }
 
     private static long createHistoryId(RaftContext shard) {

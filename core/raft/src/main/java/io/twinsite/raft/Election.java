@@ -26,6 +26,7 @@ final class Election {
     private long deadlineMillis;
     private long votedTerm;
     private int votesSinceLastLeader;
+    private int unsyncedVoteCount;
     private boolean isHandover;
 
     Election(Replica replica, Recovery recovery, Runnable onElected) {
@@ -99,7 +100,7 @@ final class Election {
     }
 
     void tick() {
-        if (shard.getNowMillis() < deadlineMillis) {
+        if (unsyncedVoteCount > 0 || shard.getNowMillis() < deadlineMillis) {
             return;
         }
         isHandover = false;
@@ -140,7 +141,10 @@ final class Election {
      * would not ask it for its term. It need not either, because a leader never sends it that entry.
      */
     private boolean canCampaign() {
-        return replica.getMemberships().getLatest().isVoter(shard.nodeId) && isLogComplete() && canSupplyEntries();
+        return replica.getMemberships().getLatest().isVoter(shard.nodeId)
+                && !replica.isEmpty()
+                && isLogComplete()
+                && canSupplyEntries();
     }
 
     /** A damaged replica cannot serve. It leads only to give its log to a voter that would not get its vote otherwise. */
@@ -200,6 +204,16 @@ final class Election {
         votedTerm = replica.getTerm();
         awaitOutcome();
         votesSinceLastLeader++;
+        // A vote is sent once it is durable, so its timeout starts then.
+        unsyncedVoteCount++;
+        long voteDeadlineMillis = deadlineMillis;
+        long timeoutMillis = voteDeadlineMillis - shard.getNowMillis();
+        shard.durability.runWhenDurable(() -> {
+            unsyncedVoteCount--;
+            if (deadlineMillis == voteDeadlineMillis) {
+                deadlineMillis = shard.getNowMillis() + timeoutMillis;
+            }
+        });
     }
 
     /** Backs off exponentially, so that an election completes even on disks whose syncs outlast the timeout. */

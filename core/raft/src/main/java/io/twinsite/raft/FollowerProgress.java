@@ -47,6 +47,9 @@ final class FollowerProgress {
 
     private boolean isRecovering;
 
+    /** Whether the replica has requested a report, and has not shown since that it counts toward a quorum. */
+    private boolean isAwaitingReport;
+
     /** The entry whose commit admits the recovering replica, or 0. It was appended after the replica's boot. */
     private long barrierIndex;
 
@@ -89,7 +92,7 @@ final class FollowerProgress {
     }
 
     boolean isAvailable() {
-        return peer.isReachable() && !isRecovering;
+        return peer.isReachable() && !isRecovering && !isAwaitingReport;
     }
 
     boolean isCaughtUp() {
@@ -154,6 +157,11 @@ final class FollowerProgress {
         isProbeDue = true;
     }
 
+    void recordReportRequest() {
+        isAwaitingReport = true;
+        requestProbe();
+    }
+
     void onPeerEvent(Peer.Event event) {
         switch (event) {
             case REACHABLE -> requestProbe();
@@ -171,7 +179,10 @@ final class FollowerProgress {
     void receive(Message.ToLeader message) {
         switch (message) {
             case AppendAccepted accepted -> onAccepted(accepted);
-            case ReadConfirmed(long round) -> confirmedReadRound = Math.max(confirmedReadRound, round);
+            case ReadConfirmed(long round) -> {
+                confirmedReadRound = Math.max(confirmedReadRound, round);
+                isAwaitingReport = false;
+            }
             case AppendRejected rejected -> onRejected(rejected);
             case Message.SnapshotRequest(long minIndex) -> {
                 if (!isRepairing) {
@@ -200,7 +211,8 @@ final class FollowerProgress {
             return false;
         }
         continueVerification();
-        boolean isAwaitingReply = state != State.REPLICATING || matchIndex < nextIndex - 1 || isRecovering;
+        boolean isAwaitingReply =
+                state != State.REPLICATING || matchIndex < nextIndex - 1 || isRecovering || isAwaitingReport;
         if (isAwaitingReply && shard.getNowMillis() >= probeMillis) {
             // An empty append finds out whether entries were lost or are only slow, and duplicates nothing.
             isProbeDue = true;
@@ -277,6 +289,7 @@ final class FollowerProgress {
             return;
         }
         isRecovering = accepted.isRecovering();
+        isAwaitingReport = false;
         if (!isRecovering) {
             barrierIndex = 0;
         }

@@ -5,7 +5,9 @@ import io.twinsite.raft.Message.ReadProbe;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One term of leadership: appends entries, commits them by quorum, confirms reads and checks that a quorum remains. */
 final class Leader {
@@ -23,6 +25,9 @@ final class Leader {
 
     /** The replicas to notify once their removal is committed. */
     private final List<Peer> removedPeers = new ArrayList<>();
+
+    /** The replicas that requested a report, and have not acknowledged an append as recovered since. */
+    private final Set<Peer> reportRecipients = new HashSet<>();
 
     private boolean isAcquired;
     private long readRetryMillis;
@@ -82,10 +87,32 @@ final class Leader {
         return follower != null;
     }
 
+    /**
+     * Sends a report once a quorum has confirmed this acquired leadership. Otherwise voters with old disks could recover
+     * by that report, and continue a term that they had already replaced.
+     */
+    void sendConfirmedReport(Peer peer) {
+        reads.addRequest(0, isConfirmed -> {
+            if (isConfirmed) {
+                recovery.sendReport(peer);
+            }
+        });
+        FollowerProgress follower = followers.findFollower(peer.nodeId);
+        if (follower != null) {
+            follower.recordReportRequest();
+            reportRecipients.add(peer);
+        }
+    }
+
     void receive(Peer sender, Message.ToLeader message) {
         FollowerProgress follower = followers.findFollower(sender.nodeId);
         if (follower != null) {
             follower.receive(message);
+            if (message instanceof Message.AppendAccepted accepted
+                    && !accepted.isRecovering()
+                    && reportRecipients.remove(sender)) {
+                replica.stateMachine.onFollowerRecovered();
+            }
             if (follower.needsBarrier()) {
                 follower.setBarrierIndex(appendEntry(LogEntry.BARRIER, Replica.NO_PAYLOAD));
             }

@@ -34,6 +34,11 @@ final class RaftGroup implements ReplicatedLog {
 
     private boolean hasBootstrappedSinceBoot;
 
+    private boolean isHistoryUnconfirmed = true;
+
+    /** The entries up to this index precede the latest restart of another replica, and cannot confirm the history. */
+    private long unconfirmedIndex;
+
     RaftGroup(int groupId, RaftContext shard) {
         this.shard = shard;
         this.replica = new Replica(groupId, shard, shard.host.openStateMachine(groupId, this));
@@ -88,6 +93,23 @@ final class RaftGroup implements ReplicatedLog {
     @Override
     public long getMillisSinceFirstLeader() {
         return firstFollowedMillis == null ? 0 : shard.getNowMillis() - firstFollowedMillis;
+    }
+
+    @Override
+    public boolean isHistoryUnconfirmed() {
+        return isHistoryUnconfirmed;
+    }
+
+    @Override
+    public void confirmHistory(long index) {
+        // An entry of an earlier term may have come from an old disk.
+        if (isHistoryUnconfirmed
+                && index > unconfirmedIndex
+                && getLeaderId() != 0
+                && !recovery.isRecovering()
+                && replica.log.getPosition(index).term() == replica.getTerm()) {
+            isHistoryUnconfirmed = false;
+        }
     }
 
     @Override
@@ -331,14 +353,33 @@ final class RaftGroup implements ReplicatedLog {
                 recovery.reports.removeReport(sender.nodeId); // It may predate the end of the voter's recovery.
                 election.onVoteGranted(sender, granted);
             }
-            case ReportRequest() -> {
-                recovery.sendReport(sender);
-                if (leader != null) {
-                    leader.requestProbe(sender);
-                }
-            }
+            case ReportRequest() -> onReportRequest(sender);
             case Report report -> onReport(sender, report);
         }
+    }
+
+    private void onReportRequest(Peer sender) {
+        if (leader != null && leader.isAcquired()) {
+            leader.sendConfirmedReport(sender);
+            return;
+        }
+        // The report may let a voter with an old disk elect a log that lacks committed entries.
+        markHistoryUnconfirmed();
+        recovery.sendReport(sender);
+        if (leader != null) {
+            leader.requestProbe(sender);
+        }
+    }
+
+    private void recordFirstLeader() {
+        if (firstFollowedMillis == null) {
+            firstFollowedMillis = shard.getNowMillis();
+        }
+    }
+
+    private void markHistoryUnconfirmed() {
+        isHistoryUnconfirmed = true;
+        unconfirmedIndex = replica.log.getLastIndex();
     }
 
     private void onLeaderMessage(Peer sender, Message.FromLeader message) {
@@ -348,9 +389,7 @@ final class RaftGroup implements ReplicatedLog {
         }
         if (replica.getMemberships().isKnown()) {
             election.onLeaderKnown();
-            if (firstFollowedMillis == null) {
-                firstFollowedMillis = shard.getNowMillis();
-            }
+            recordFirstLeader();
             follower.receive(sender, message);
         } else {
             // Invariant: a replica that holds data knows whom to ask whether it has been removed.
@@ -448,6 +487,7 @@ final class RaftGroup implements ReplicatedLog {
             forcedMembership = null; // It was planned for the discarded data.
             recovery.markDiskUnverified();
             discardData();
+            markHistoryUnconfirmed();
             onDiscarded.run();
         });
     }
@@ -490,6 +530,9 @@ final class RaftGroup implements ReplicatedLog {
     private void onLogProgress() {
         if (leader != null) {
             leader.onLogProgress();
+            if (leader != null && leader.isAcquired()) {
+                recordFirstLeader();
+            }
         } else if (!tryDelayApply()) {
             applyAsFollower();
         }

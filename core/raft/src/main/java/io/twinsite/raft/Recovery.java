@@ -124,7 +124,12 @@ final class Recovery {
     void onReport(int senderId, long historyId, Report report) {
         SortedSet<Integer> previouslyRequired = reports.findRequiredNodes();
         reports.putReport(senderId, historyId, report);
-        if (!replica.isForeignHistory(historyId) && isOfCurrentEpoch(report.memberships())) {
+        // One disk holds a history's first entry until the first election. If it is lost, the group must still be
+        // empty.
+        boolean isFirstBoot = report.diskState() == DiskState.BOOTSTRAPPING
+                && RecoveryEpochs.getEpoch(replica.getTerm()) == 0
+                && replica.getMemberships().isKnown();
+        if (!isFirstBoot && !replica.isForeignHistory(historyId) && isOfCurrentEpoch(report.memberships())) {
             replica.adoptCommitted(report.memberships().committed());
             if (replica.isMembershipUncertain() && !report.isRecovering()) {
                 replica.recoverLostMemberships(

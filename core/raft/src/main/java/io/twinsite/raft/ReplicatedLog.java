@@ -69,7 +69,18 @@ public interface ReplicatedLog {
         return false;
     }
 
-    /** Returns the time since this replica first followed a leader after the process started, or 0 if it has not. */
+    /**
+     * Returns whether the log may lack committed entries because a majority returned with old or empty disks. True from
+     * a restart or rebuild of any of the group's replicas until {@link #confirmHistory}.
+     */
+    default boolean isHistoryUnconfirmed() {
+        return false;
+    }
+
+    /** Reports that the leader which proposed the applied entry at {@code index} had evidence that the log is complete. */
+    default void confirmHistory(long index) {}
+
+    /** Returns the time since this replica first led or followed after the process started, or 0 if it has not. */
     default long getMillisSinceFirstLeader() {
         return Long.MAX_VALUE;
     }

@@ -20,6 +20,9 @@ public interface StateMachine {
     /** Ends a leadership that was acquired. Proposals that are not yet applied may or may not commit. */
     void onLeadershipLost();
 
+    /** Tells an acquired leader that a restarted replica has recovered. See {@link ReplicatedLog#confirmHistory}. */
+    default void onFollowerRecovered() {}
+
     /** Opens a point-in-time view of the state at {@link #getAppliedIndex}. Entries are applied while it is open. */
     SnapshotExport exportSnapshot();
 

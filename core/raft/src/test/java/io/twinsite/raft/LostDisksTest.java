@@ -51,6 +51,22 @@ class LostDisksTest {
     }
 
     @Test
+    void keepsOneOfTwoSimultaneousForcedRecoveries() {
+        long initialValue = cluster.commitValues(GROUP, 1);
+        cluster.waitUntilConverged();
+
+        nodeB.raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+        nodeC.raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+
+        assertThat(RecoveryEpochs.getEpoch(
+                        cluster.getStatus(nodeB.nodeId, GROUP).term()))
+                .isNotEqualTo(RecoveryEpochs.getEpoch(
+                        cluster.getStatus(nodeC.nodeId, GROUP).term()));
+        cluster.waitUntilConverged();
+        assertThat(cluster.getValues(nodeA.nodeId, GROUP)).contains(initialValue);
+    }
+
+    @Test
     void losesNothingIfOneOfTwoLostDisksReturns() {
         long acknowledgedValue = commitWithoutNodeC();
         Disk lostDisk = nodeB.copyDisk();
@@ -115,6 +131,23 @@ class LostDisksTest {
         cluster.network.clearFaults();
 
         assertBlocked(nodeC, BlockedCause.MAJORITY_LOST);
+    }
+
+    @Test
+    void completesFirstBootIfOnlyCopyOfFirstEntryIsLost() {
+        var newCluster = new SimulatedCluster(new SplittableRandom(1), 3, SETTINGS);
+        newCluster.network.dropFilter = message -> message instanceof Message.VoteRequest;
+        newCluster.loop.advanceTime(OBSERVATION_MILLIS);
+        List<SimulatedNode> holders = newCluster.nodes.stream()
+                .filter(node -> newCluster.getStatus(node.nodeId, GROUP).hasData())
+                .toList();
+        assertThat(holders).hasSize(1);
+
+        wipeNodes(holders);
+        newCluster.network.clearFaults();
+
+        newCluster.waitUntilConverged();
+        assertThat(newCluster.commitValues(GROUP, 1)).isPositive();
     }
 
     @Test

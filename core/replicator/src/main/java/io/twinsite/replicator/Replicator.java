@@ -106,8 +106,14 @@ public final class Replicator implements AutoCloseable {
      * @throws MalformedDataException if the bytes are not a frame, which then counts as lost
      */
     public void receive(int remoteAddress, byte[] buffer, int offset, int length) {
+        recordPeerSiteFrame();
         dispatcher.enqueueFrame(links.getLink(remoteAddress), buffer, offset, length);
         dispatcher.dispatchMessages(clock.getMonotonicNanos());
+    }
+
+    /** Signals that a frame of any kind has arrived from the other site. */
+    public void recordPeerSiteFrame() {
+        sender.recordPeerSiteFrame();
     }
 
     public void tick() {

@@ -205,6 +205,9 @@ public final class Shard implements AutoCloseable {
     public void receiveFrame(NodeId sender, ShardId senderShard, FrameKind kind, byte[] buffer, int length) {
         peerShards.recordShardCount(sender, senderShard.count());
         boolean isSameSite = sender.site() == settings.self().site();
+        if (!isSameSite) {
+            replicator.recordPeerSiteFrame();
+        }
         if (kind == FrameKind.RAFT && isSameSite) {
             raft.receive(sender.number(), senderShard, buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
@@ -246,6 +249,9 @@ public final class Shard implements AutoCloseable {
 
     public void onPeerConnected(NodeId peer, int peerShardCount) {
         peerShards.recordShardCount(peer, peerShardCount);
+        if (peer.site() != settings.self().site()) {
+            replicator.recordPeerSiteFrame();
+        }
         clockExchange.sendRunningTime(peer);
         handoverLeases.onPeerConnected(peer);
         announcer.sendAnnouncement(peer);

@@ -1,5 +1,6 @@
 package io.twinsite.partition.recovery;
 
+import io.twinsite.model.PeerReachability;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
@@ -7,6 +8,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.state.HeaderField;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -14,27 +16,41 @@ import java.util.function.Consumer;
 
 /**
  * Keeps a partition that went backward from answering out of its old documents while the other site is reachable (rule
- * 10). Restored disks look like any restart, so after a restart such requests first wait for both streams' handshakes.
+ * 10). Old disks look like any restart, so a partition that may have gone backward first waits for both streams'
+ * handshakes.
  */
 public final class StaleReadGuard {
-    private static final long HANDSHAKE_TIMEOUT_MILLIS = 1000;
-    /** Outlasts an election at the other site. */
-    private static final long LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** The time that a restarted replica allows for the first frame from the other site. */
+    private static final long CONNECT_TIMEOUT_MILLIS = 1000;
+
+    /** The same for the new leader of a partition that is known to lack writes. */
+    private static final long MERGE_CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A request that has waited this long is refused, so that it takes no effect after its client has given up. */
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final Response.Failure RECOVERING = new Response.Failure(
             ErrorCode.OVERLOADED,
             "the partition has lost recent writes and is merging with the other site; retry later");
 
+    private static final Response.Failure HANDSHAKE_PENDING = new Response.Failure(
+            ErrorCode.OVERLOADED,
+            "the partition has restarted and is comparing its position with the other site; retry later");
+
     private final LeaderState state;
     private final MergeState merge;
     private final BiConsumer<Request, Consumer<Response>> dispatcher;
     private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
-    private boolean isWaiting;
+    private final long startNanos;
+    private final boolean mayHaveRegressed;
+    private PeerReachability reachability = PeerReachability.NONE;
     private boolean isInboundCompared;
     private boolean isOutboundCompared;
-    private long lastContactNanos;
+    private boolean isPollScheduled;
 
-    private record WaitingRequest(Request request, Consumer<Response> callback) {
+    private record WaitingRequest(Request request, Consumer<Response> callback, long arrivalNanos) {
         int estimateSizeBytes() {
             return LeaderState.REQUEST_OVERHEAD_BYTES
                     + (request instanceof Request.Write write ? countBodyBytes(write.update()) : 0);
@@ -46,29 +62,27 @@ public final class StaleReadGuard {
         this.state = state;
         this.merge = merge;
         this.dispatcher = dispatcher;
-        this.lastContactNanos = state.getContext().getMonotonicNanos();
-        // Time as a follower counts, because that leader was waiting or had already compared its position.
-        long remainingMillis = HANDSHAKE_TIMEOUT_MILLIS - state.getLog().getMillisSinceFirstLeader();
-        if (remainingMillis > 0) {
-            isWaiting = true;
-            state.startTimer(TimeUnit.MILLISECONDS.toNanos(remainingMillis), this::endWait);
-        }
+        this.startNanos = state.getContext().getMonotonicNanos();
+        this.mayHaveRegressed = state.getLog().isHistoryUnconfirmed()
+                || state.getLog().getRecoveryEpoch() != state.getValue(HeaderField.RECOVERY_EPOCH);
     }
 
     /** Delays or refuses {@code request} if its answer could come from an old document, and returns whether it did. */
     public boolean interceptRequest(Request request, Consumer<Response> callback) {
-        boolean isStale =
-                merge.isIncomplete() && state.getContext().getMonotonicNanos() - lastContactNanos < LINK_TIMEOUT_NANOS;
-        if (!(isStale || isWaiting) || !dependsOnDocument(request)) {
+        boolean isStale = merge.isIncomplete()
+                && (reachability != PeerReachability.NONE || getNanosSince(startNanos) < MERGE_CONNECT_TIMEOUT_NANOS);
+        // A scheduled poll means that requests are waiting, which this one must not overtake.
+        if (!(isStale || isPollScheduled || isAwaitingHandshake()) || !dependsOnDocument(request)) {
             return false;
         }
         if (isStale) {
             callback.accept(RECOVERING);
         } else {
-            waitingRequests.add(new WaitingRequest(request, callback));
-            state.getContext()
-                    .getResourceLimits()
-                    .addPendingBytes(waitingRequests.getLast().estimateSizeBytes());
+            var waiting =
+                    new WaitingRequest(request, callback, state.getContext().getMonotonicNanos());
+            waitingRequests.add(waiting);
+            state.getContext().getResourceLimits().addPendingBytes(waiting.estimateSizeBytes());
+            schedulePoll();
         }
         return true;
     }
@@ -76,43 +90,58 @@ public final class StaleReadGuard {
     /** Signals that this side's checkpoint was compared with the other site's log. */
     public void onInboundHandshake() {
         isInboundCompared = true;
-        onHandshake();
     }
 
     /** Signals that the other site's checkpoint was compared with this side's log. */
     public void onOutboundHandshake() {
         isOutboundCompared = true;
-        onHandshake();
     }
 
-    /** Signals that the partition's leader at the other site is reachable. */
-    public void recordContact() {
-        lastContactNanos = state.getContext().getMonotonicNanos();
+    public void setPeerReachability(PeerReachability reachability) {
+        this.reachability = reachability;
     }
 
     /** Answers the waiting requests at the end of the leadership. */
     public void close() {
-        releaseRequests((_, callback) -> callback.accept(Replies.NOT_LEADER));
+        releaseRequests(0, (_, callback) -> callback.accept(Replies.NOT_LEADER));
     }
 
-    private void onHandshake() {
-        recordContact();
-        if (isWaiting && isInboundCompared && isOutboundCompared) {
-            state.startTimer(0, this::endWait);
+    private boolean isAwaitingHandshake() {
+        // Time as a follower counts toward the timeout, because the process could connect meanwhile.
+        return mayHaveRegressed
+                && !(isInboundCompared && isOutboundCompared)
+                && (reachability == PeerReachability.LEADER
+                        || state.getLog().getMillisSinceFirstLeader() < CONNECT_TIMEOUT_MILLIS);
+    }
+
+    private void schedulePoll() {
+        if (!isPollScheduled && !waitingRequests.isEmpty()) {
+            isPollScheduled = true;
+            state.startTimer(POLL_INTERVAL_NANOS, this::pollRequests);
         }
     }
 
-    private void endWait() {
-        releaseRequests(dispatcher);
+    private void pollRequests() {
+        isPollScheduled = false;
+        if (isAwaitingHandshake()) {
+            releaseRequests(REQUEST_TIMEOUT_NANOS, (_, callback) -> callback.accept(HANDSHAKE_PENDING));
+            schedulePoll();
+        } else {
+            releaseRequests(0, dispatcher);
+        }
     }
 
-    private void releaseRequests(BiConsumer<Request, Consumer<Response>> handler) {
-        isWaiting = false;
-        while (!waitingRequests.isEmpty()) {
+    private void releaseRequests(long minAgeNanos, BiConsumer<Request, Consumer<Response>> handler) {
+        while (!waitingRequests.isEmpty()
+                && getNanosSince(waitingRequests.element().arrivalNanos()) >= minAgeNanos) {
             var waiting = waitingRequests.remove();
             state.getContext().getResourceLimits().addPendingBytes(-waiting.estimateSizeBytes());
             handler.accept(waiting.request(), waiting.callback());
         }
+    }
+
+    private long getNanosSince(long monotonicNanos) {
+        return state.getContext().getMonotonicNanos() - monotonicNanos;
     }
 
     private static boolean dependsOnDocument(Request request) {

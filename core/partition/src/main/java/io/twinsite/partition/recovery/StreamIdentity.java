@@ -7,6 +7,7 @@ import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.PartitionHeader;
 
 /**
  * Identifies the history of a partition's outbound stream.
@@ -43,6 +44,18 @@ public final class StreamIdentity {
 
     static boolean hasStartedEmpty(long streamId) {
         return (streamId & STARTED_EMPTY_FLAG) != 0;
+    }
+
+    /** Returns whether the leader that proposed the entry which produced {@code header} had completed its handshakes. */
+    public static boolean isProposerVerified(PartitionHeader header) {
+        return header.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT;
+    }
+
+    /** Logs an entry from which restarted replicas learn {@link #isProposerVerified}, if it holds. */
+    public void logVerification() {
+        if (isTargetVerified()) {
+            state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
+        }
     }
 
     /** Returns the committed stream ID. */

@@ -1,6 +1,7 @@
 package io.twinsite.partition.replication;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
@@ -92,9 +93,8 @@ public final class OutboundStream {
         return isRebuilding;
     }
 
-    /** Signals that the stream has a session on a working link. */
-    public void recordContact() {
-        staleReadGuard.recordContact();
+    public void setPeerReachability(PeerReachability reachability) {
+        staleReadGuard.setPeerReachability(reachability);
     }
 
     /** Returns the dictionaries that must precede the entries of the session that was verified last. */

@@ -1,6 +1,7 @@
 package io.twinsite.replicator.api;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -28,8 +29,8 @@ public interface ChangeSource {
         return List.of();
     }
 
-    /** Called several times a second while the stream has a session on a working link, even if it is paused. */
-    default void recordContact() {}
+    /** Called when the stream starts and several times a second afterwards, even if it is paused. */
+    default void setPeerReachability(PeerReachability reachability) {}
 
     StreamControls getControls();
 

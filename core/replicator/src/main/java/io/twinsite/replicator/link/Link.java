@@ -149,6 +149,10 @@ public final class Link {
         }
     }
 
+    public long getConfirmedFrameNumber() {
+        return confirmedFrameNumber;
+    }
+
     /** Makes the peer close its streams on this link. The caller closes the local ones. */
     public void announceReset() {
         epoch++;

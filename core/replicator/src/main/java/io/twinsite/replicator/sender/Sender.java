@@ -35,6 +35,7 @@ public final class Sender {
     private final LinkTable links;
     private final IntUnaryOperator remoteLeaders;
     private final SenderContext context;
+    private final ContactMonitor contact;
     private final LatencyHistogram streamLatency = new LatencyHistogram();
     private final BandwidthLimiter limiter = new BandwidthLimiter();
     private final @Nullable StreamSender[] streams;
@@ -53,6 +54,7 @@ public final class Sender {
             IntUnaryOperator remoteLeaders) {
         this.clock = clock;
         this.lastTickNanos = clock.getMonotonicNanos();
+        this.contact = new ContactMonitor(lastTickNanos);
         this.random = random;
         this.links = links;
         this.remoteLeaders = remoteLeaders;
@@ -63,7 +65,8 @@ public final class Sender {
 
     public void startStream(int partition, ChangeSource source) {
         stopStream(partition);
-        streams[partition] = new StreamSender(partition, source, context, new StreamTimer(clock, streamLatency));
+        streams[partition] =
+                new StreamSender(partition, source, context, new StreamTimer(clock, streamLatency), contact);
         nextIdleSweepNanos = 0;
     }
 
@@ -110,7 +113,12 @@ public final class Sender {
         nextIdleSweepNanos = 0;
     }
 
+    public void recordPeerSiteFrame() {
+        contact.recordFrame();
+    }
+
     public void tick(long nowNanos) {
+        contact.tick(nowNanos);
         lastTickNanos = nowNanos;
         if (nowNanos >= nextIdleSweepNanos) {
             nextIdleSweepNanos = nowNanos + IDLE_SWEEP_INTERVAL_NANOS;
@@ -196,7 +204,8 @@ public final class Sender {
         for (int partition = 0; partition < streams.length; partition++) {
             StreamSender stream = streams[partition];
             if (stream != null) {
-                stream.reportContact(lastTickNanos);
+                // A status query cannot wait for a load.
+                stream.updateOldestEntry();
                 activePartitions.set(partition);
                 siteBytesPerSecond = Math.max(
                         siteBytesPerSecond, stream.getSource().getControls().siteBytesPerSecond());
@@ -210,6 +219,7 @@ public final class Sender {
                 partition >= 0 && partition < toPartition;
                 partition = activePartitions.nextSetBit(partition + 1)) {
             StreamSender stream = Objects.requireNonNull(streams[partition]);
+            stream.reportReachability();
             int remoteLeader = remoteLeaders.applyAsInt(partition);
             if (stream.prepareSession(remoteLeader, nowNanos)) {
                 stream.openSession(getQueue(links.getLink(remoteLeader)), random.nextLong());

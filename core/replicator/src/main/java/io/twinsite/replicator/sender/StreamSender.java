@@ -19,6 +19,7 @@ final class StreamSender {
     private final ChangeSource source;
     private final SenderContext context;
     private final StreamTimer timer;
+    private final ContactMonitor contact;
     private final CommitTimes commitTimes = new CommitTimes();
     /** The last sequence that an earlier leader committed. The age of those is read from the log. */
     private final long inheritedSequence;
@@ -27,6 +28,11 @@ final class StreamSender {
     /** The latest acknowledgement that arrived while the source was still verifying the target's position. */
     private Message.@Nullable Acknowledgement earlyAcknowledgement;
 
+    /** Whether the node at {@link #remoteAddress} has closed a session, and has accepted none since. */
+    private boolean isRefused;
+
+    private long leaderContactNanos;
+    private long confirmedFrameNumber;
     private int remoteAddress;
     private long retryNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -36,13 +42,16 @@ final class StreamSender {
     private long oldestSequence;
     private long oldestCreatedMillis;
 
-    StreamSender(int partition, ChangeSource source, SenderContext context, StreamTimer timer) {
+    StreamSender(int partition, ChangeSource source, SenderContext context, StreamTimer timer, ContactMonitor contact) {
         this.partition = partition;
         this.source = source;
         this.context = context;
         this.timer = timer;
         this.inheritedSequence = source.getLastSequence();
         this.countedSequence = inheritedSequence;
+        this.contact = contact;
+        this.leaderContactNanos = contact.getRunningNanos();
+        reportReachability();
     }
 
     ChangeSource getSource() {
@@ -64,6 +73,7 @@ final class StreamSender {
         if (remoteLeader != 0 && remoteLeader != remoteAddress) {
             closeSession();
             remoteAddress = remoteLeader;
+            isRefused = false;
             retryNanos = nowNanos;
         } else if (session != null && session.isObsolete()) {
             closeSession();
@@ -73,6 +83,7 @@ final class StreamSender {
 
     void openSession(SendQueue queue, long nonce) {
         session = new OutboundSession(partition, source, context, queue, nonce);
+        confirmedFrameNumber = session.link.getConfirmedFrameNumber();
         session.sendHandshake();
     }
 
@@ -84,12 +95,12 @@ final class StreamSender {
         }
     }
 
-    void reportContact(long nowNanos) {
-        // A status query cannot wait for a load.
-        updateOldestEntry();
-        if (session != null && session.isStreaming() && !session.link.isStalled(nowNanos)) {
-            source.recordContact();
+    void reportReachability() {
+        if (session != null && !isRefused && session.link.getConfirmedFrameNumber() > confirmedFrameNumber) {
+            confirmedFrameNumber = session.link.getConfirmedFrameNumber();
+            leaderContactNanos = contact.getRunningNanos();
         }
+        source.setPeerReachability(contact.getReachability(leaderContactNanos));
     }
 
     void scheduleSession() {
@@ -127,7 +138,10 @@ final class StreamSender {
         switch (message) {
             case Message.Acknowledgement acknowledgement -> handleAcknowledgement(current, acknowledgement);
             case Message.Opened opened -> handleOpened(current, opened, nowNanos);
-            case Message.Closed _ -> retryLater(nowNanos);
+            case Message.Closed _ -> {
+                isRefused = true;
+                retryLater(nowNanos);
+            }
             case Message.BodyRequest request -> current.setRequestedBodies(request.sequences());
         }
         scheduleSession();
@@ -183,7 +197,7 @@ final class StreamSender {
     }
 
     /** Reads the creation time of the oldest unacknowledged entry, if that is inherited and in memory. */
-    private void updateOldestEntry() {
+    void updateOldestEntry() {
         long sequence = Math.max(checkpoint, source.getTrimmedSequence()) + 1;
         if (sequence > inheritedSequence || sequence == oldestSequence) {
             return;
@@ -199,6 +213,7 @@ final class StreamSender {
         if (opened.nonce() != current.nonce || current.isStreaming()) {
             return;
         }
+        isRefused = false;
         // Whatever preceded this message on the link belongs to an earlier session.
         earlyAcknowledgement = null;
         current.setRequestedBodies(List.of());

@@ -1,6 +1,7 @@
 package io.twinsite.shard.replication;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -89,7 +90,7 @@ public final class PartitionChangeSource implements ChangeSource {
     }
 
     @Override
-    public void recordContact() {
-        stream.recordContact();
+    public void setPeerReachability(PeerReachability reachability) {
+        stream.setPeerReachability(reachability);
     }
 }

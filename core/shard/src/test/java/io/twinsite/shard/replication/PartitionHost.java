@@ -47,6 +47,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** One site's partition and replicator, over a Raft log that commits a turn after each proposal. */
 final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
@@ -80,6 +81,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     private Partition partition;
     private Replicator replicator;
     private long recoveryEpoch;
+    private long restartNanos;
     private boolean hasGroupRestarted;
     private boolean isProofRequired;
     private long recordedSequence;
@@ -143,7 +145,12 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
 
     @Override
     public long getMillisSinceFirstLeader() {
-        return hasGroupRestarted ? 0 : Long.MAX_VALUE;
+        return hasGroupRestarted ? TimeUnit.NANOSECONDS.toMillis(pair.nowNanos - restartNanos) : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isHistoryUnconfirmed() {
+        return hasGroupRestarted;
     }
 
     @Override
@@ -262,6 +269,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
 
     void restoreBackup(Backup backup) {
         hasGroupRestarted = true;
+        restartNanos = pair.nowNanos;
         startLeadership(backup);
     }
 

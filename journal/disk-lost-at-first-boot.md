@@ -1,0 +1,14 @@
+# A disk lost during the first boot blocked its partition
+
+**Found by** a run of 6,000 simulator seeds. All three replicas reported `LOG_INCOMPLETE` until a forced recovery.
+
+**Cause.** The replica that starts a group declares its first entry committed, and the others stored that position before
+they had the entry. Once that disk was lost, no log could reach the position, and the group no longer counted as empty.
+
+**Fix.** An initial member does not adopt the position of a first boot from a report, and an empty replica does not
+campaign. The group therefore starts again. There is no cost.
+
+The change moved the random sync times of `LeadershipTest.electsWhenSyncsOutlastElectionTimeout`, whose election then took
+11.9 s: a vote timed out while it was still being synced. Its timeout now starts once it is durable.
+
+**Test.** `LostDisksTest.completesFirstBootIfOnlyCopyOfFirstEntryIsLost`.
