@@ -10,6 +10,7 @@ import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -288,6 +289,11 @@ public final class MultiRaft {
     public @Nullable GroupStatus getStatus(int groupId) {
         RaftGroup group = findGroup(groupId);
         return group == null ? null : StatusReporter.createStatus(group);
+    }
+
+    /** Returns the last index that the local log of an open group has synced. */
+    public long getDurableIndex(int groupId) {
+        return Objects.requireNonNull(findGroup(groupId)).replica.log.getDurableIndex();
     }
 
     private void applyDelayedEntries(int groupId) {

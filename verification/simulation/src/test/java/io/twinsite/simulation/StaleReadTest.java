@@ -83,7 +83,7 @@ class StaleReadTest {
     @ValueSource(booleans = {false, true})
     void waitsForSlowHandshakeAfterRestore(boolean hasFailover) {
         Version expectedVersion = writeVersion();
-        delayFramesToWest(Duration.ofMillis(2000));
+        delayFramesToWest(Duration.ofSeconds(2));
 
         nodes.forEach(SimulatedNode::killProcess);
         nodes.forEach(this::restoreNode);

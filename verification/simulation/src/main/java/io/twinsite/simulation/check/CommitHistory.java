@@ -103,7 +103,11 @@ final class CommitHistory implements Invariant {
             getDocument(site, change.key())
                     .getStates()
                     .add(new DocumentHistory.State(
-                            scheduler.getNowNanos(), change.kind(), change.version(), change.cas()));
+                            scheduler.getNowNanos(),
+                            positions.changeSequence,
+                            change.kind(),
+                            change.version(),
+                            change.cas()));
         }
         if (replica.getQueries().getStatus().lastSequence() > positions.streamSequence) {
             for (var mutation : readIntactMutations(replica, positions.streamSequence + 1)) {

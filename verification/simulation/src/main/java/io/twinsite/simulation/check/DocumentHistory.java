@@ -12,11 +12,11 @@ import java.util.function.Predicate;
 
 /** Everything that one site committed for one key. */
 final class DocumentHistory {
-    private final List<State> states = new ArrayList<>(List.of(new State(0, Change.Kind.DELETE, Version.NONE, 0)));
+    private final List<State> states = new ArrayList<>(List.of(new State(0, 0, Change.Kind.DELETE, Version.NONE, 0)));
     private final Map<Version, Mutation> streamedWrites = new LinkedHashMap<>();
 
     /** The document from {@code commitNanos}, when the first replica applied the change, until the next state. */
-    record State(long commitNanos, Change.Kind kind, Version version, long cas) {
+    record State(long commitNanos, long changeSequence, Change.Kind kind, Version version, long cas) {
         boolean isDeleted() {
             return kind == Change.Kind.DELETE;
         }

@@ -15,13 +15,21 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** P2: every response agrees with a state that was current while its request was in progress. */
 final class Linearizability implements Invariant {
     private final SimulatedCluster cluster;
     private final CommitHistory history;
     private final List<EarlyAnswer> earlyAnswers = new ArrayList<>();
+
+    private final Map<GroupId, NavigableMap<Long, Long>> changeSequencesByIndex = new HashMap<>();
 
     /** A former leader answers from its commit index, which can be ahead of every state machine and so of the history. */
     private record EarlyAnswer(Operation operation, GroupId group, long commitIndex) {}
@@ -34,49 +42,70 @@ final class Linearizability implements Invariant {
     @Override
     public void onOperationCompleted(Operation operation) {
         try {
-            checkOperation(operation);
+            checkOperation(operation, Long.MAX_VALUE);
         } catch (Violation violation) {
             var group = cluster.getGroup(operation.site(), operation.getKey());
-            var statuses = cluster.listReplicas(group).stream()
+            var replicas = cluster.listReplicas(group);
+            GroupStatus latest = replicas.stream()
                     .map(Replica::getRaftStatus)
-                    .toList();
-            long commitIndex =
-                    statuses.stream().mapToLong(GroupStatus::commitIndex).max().orElseThrow(() -> violation);
-            if (!(operation.response() instanceof Response.Written)
-                    || statuses.stream().anyMatch(status -> status.appliedIndex() >= commitIndex)) {
+                    .max(Comparator.comparingLong(GroupStatus::commitIndex))
+                    .orElseThrow(() -> violation);
+            // A read is answered from the applied state.
+            if (operation.request() instanceof Request.Get
+                    || replicas.stream()
+                            .anyMatch(replica -> replica.getRaftStatus().appliedIndex() >= latest.commitIndex())
+                    || !mayBeDurableOnQuorum(replicas, latest)) {
                 throw violation;
             }
-            earlyAnswers.add(new EarlyAnswer(operation, group, commitIndex));
+            earlyAnswers.add(new EarlyAnswer(operation, group, latest.commitIndex()));
         }
     }
 
     @Override
     public void onEntriesApplied(Replica replica) {
+        if (!history.isIntact(replica.group().site())) {
+            return;
+        }
+        var changeSequences = changeSequencesByIndex.computeIfAbsent(replica.group(), _ -> new TreeMap<>());
+        LongConsumer recorder = index -> changeSequences.computeIfAbsent(
+                index, _ -> replica.getQueries().getStatus().changeSequence());
+        // One step can apply entries on both sides of an answer's commit index.
+        replica.partition().setApplyListener(recorder);
+        recorder.accept(replica.partition().getAppliedIndex());
         for (var answer : List.copyOf(earlyAnswers)) {
-            if (answer.group().equals(replica.group())
-                    && replica.getRaftStatus().appliedIndex() >= answer.commitIndex()) {
+            var bound = changeSequences.ceilingEntry(answer.commitIndex());
+            if (answer.group().equals(replica.group()) && bound != null) {
                 earlyAnswers.remove(answer);
-                var early = answer.operation();
-                checkOperation(new Operation(
-                        early.site(),
-                        early.request(),
-                        early.startNanos(),
-                        cluster.getScheduler().getNowNanos(),
-                        early.response()));
+                checkOperation(answer.operation(), bound.getValue());
             }
         }
     }
 
     @Override
     public void onQuiescence() {
-        earlyAnswers.forEach(answer -> checkOperation(answer.operation()));
+        earlyAnswers.forEach(answer -> Violation.checkThat(
+                !history.isIntact(answer.group().site()), "P1: an answer's commit index was never applied", answer));
     }
 
-    private void checkOperation(Operation operation) {
+    // A voter that is stopped or recovering may have synced the entry before its fault.
+    private static boolean mayBeDurableOnQuorum(List<Replica> replicas, GroupStatus status) {
+        var membership = status.membership();
+        long lackingCount = replicas.stream()
+                .filter(replica -> membership.isVoter(replica.node().getId().number()))
+                .filter(replica -> !replica.getRaftStatus().isRecovering())
+                .filter(replica ->
+                        replica.getShard().getRaft().getDurableIndex(status.groupId()) < status.commitIndex())
+                .count();
+        return membership.voters().size() - lackingCount >= membership.getQuorumSize();
+    }
+
+    private void checkOperation(Operation operation, long maxChangeSequence) {
         if (!history.isIntact(operation.site())) {
             return;
         }
-        var states = history.getDocument(operation.site(), operation.getKey()).listStatesDuring(operation);
+        var states = history.getDocument(operation.site(), operation.getKey()).listStatesDuring(operation).stream()
+                .takeWhile(state -> state.changeSequence() <= maxChangeSequence)
+                .toList();
         switch (operation.response()) {
             case Response.Found found -> checkRead(operation, found.document(), states);
             case Response.LockGranted granted -> checkRead(operation, granted.document(), states);
