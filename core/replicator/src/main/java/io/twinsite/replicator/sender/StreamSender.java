@@ -89,6 +89,7 @@ final class StreamSender {
 
     void closeSession() {
         if (session != null) {
+            recordConfirmedFrames();
             session.close();
             session = null;
             earlyAcknowledgement = null;
@@ -96,11 +97,15 @@ final class StreamSender {
     }
 
     void reportReachability() {
+        recordConfirmedFrames();
+        source.setPeerReachability(contact.getReachability(leaderContactNanos));
+    }
+
+    private void recordConfirmedFrames() {
         if (session != null && !isRefused && session.link.getConfirmedFrameNumber() > confirmedFrameNumber) {
             confirmedFrameNumber = session.link.getConfirmedFrameNumber();
             leaderContactNanos = contact.getRunningNanos();
         }
-        source.setPeerReachability(contact.getReachability(leaderContactNanos));
     }
 
     void scheduleSession() {
