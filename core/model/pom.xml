@@ -9,4 +9,10 @@
   </parent>
   <artifactId>twinsite-model</artifactId>
   <description>Versions, vectors, clocks, mutations and conflict resolution.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
 </project>

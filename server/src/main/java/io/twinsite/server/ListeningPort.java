@@ -17,7 +17,11 @@ import java.util.concurrent.TimeUnit;
 
 /** A bound server socket. Binding comes before recovery, so that a port in use is reported at once. */
 final class ListeningPort {
+    /** Bounds the descriptors of the accepted connections that their own event loop has not yet admitted or closed. */
+    private static final int MAX_REGISTERING_COUNT = 32;
+
     private final Channel serverChannel;
+    private int registeringCount;
 
     /** Binds {@code address}; {@code configKey} names the port in the error message. */
     ListeningPort(String configKey, Address address, EventLoop acceptLoop) {
@@ -53,9 +57,19 @@ final class ListeningPort {
                 connection.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                 connection.pipeline().addLast(initializer);
                 loopIndex = (loopIndex + 1) % connectionLoops.size();
-                connectionLoops.get(loopIndex).register(connection).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+                addRegisteringCount(1);
+                connectionLoops
+                        .get(loopIndex)
+                        .register(connection)
+                        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                        .addListener(_ -> context.executor().execute(() -> addRegisteringCount(-1)));
             }
         });
         serverChannel.config().setAutoRead(true);
+    }
+
+    private void addRegisteringCount(int difference) {
+        registeringCount += difference;
+        serverChannel.config().setAutoRead(registeringCount < MAX_REGISTERING_COUNT);
     }
 }

@@ -29,6 +29,7 @@ import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.CredentialsWatcher;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.server.shard.ShardRunner;
+import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.server.upgrade.VersionNegotiator;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.ShardEnvironment;
@@ -121,11 +122,13 @@ final class NodeServer {
         List<EventLoop> shardLoops =
                 runners.stream().map(ShardRunner::getEventLoop).toList();
         var gateways = Gateways.createGateways(services);
-        kvPort.acceptConnections(shardLoops, new KvChannelInitializer(services, gateways.verdicts(), shardLoops));
+        var kvInitializer = new KvChannelInitializer(services, gateways.verdicts(), shardLoops);
+        kvPort.acceptConnections(shardLoops, kvInitializer);
         var httpInitializer = HttpApi.createChannelInitializer(services, gateways, membership);
         httpPort.acceptConnections(List.of(Sockets.createEventLoop("http")), httpInitializer);
         Runtime.getRuntime()
-                .addShutdownHook(new Thread(() -> stopNode(membership, httpInitializer.getOpenRequests()), "shutdown"));
+                .addShutdownHook(new Thread(
+                        () -> stopNode(membership, httpInitializer.getOpenRequests(), kvInitializer), "shutdown"));
         new CredentialsWatcher(config.credentialsFile(), services.authenticator()).startPolling();
         new VersionNegotiator(services).startNegotiation();
         var peerChannels = new ArrayList<PeerChannel>();
@@ -134,16 +137,17 @@ final class NodeServer {
         peerPort.acceptConnections(List.of(controlLoop), new PeerAcceptor(peerChannels));
         peerChannels.forEach(PeerChannel::startDialing);
         var _ = controlLoop.scheduleWithFixedDelay(
-                new SchedulingPolicy(config.shardCount(), config.tuning().pinShards())::applyToAllThreads,
+                new PeriodicTask(new SchedulingPolicy(
+                        config.shardCount(), config.tuning().pinShards())::applyToAllThreads),
                 0,
                 THREAD_SCAN_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
     }
 
-    private void stopNode(MembershipService membership, OpenRequests httpRequests) {
+    private void stopNode(MembershipService membership, OpenRequests httpRequests, KvChannelInitializer kvInitializer) {
         httpPort.close();
         httpRequests.disableKeepAlive();
-        membership.drainBeforeExit(httpRequests::hasOpenRequests);
+        membership.drainBeforeExit(() -> httpRequests.hasOpenRequests() || kvInitializer.hasUnsentResponses());
     }
 
     private void startShards() {

@@ -69,7 +69,26 @@ final class ClusterCommand {
                 Polling.waitUntil(JOIN_TIMEOUT, isKnown);
             });
             requestState(client, ApiPaths.NODE_ACTIVATE, name);
-            waitForNode(client, target, (site, node) -> node.reachable() && Placements.isSettled(site));
+            requireShare(
+                    name, waitForNode(client, target, (site, node) -> node.reachable() && Placements.isSettled(site)));
+        }
+    }
+
+    /** No replica moves for balance while its partition has an unreachable voter, so a settled site can be unbalanced. */
+    private static void requireShare(NodeName name, SitePlacement site) {
+        int replicaCount = site.findNode(name.toString()).orElseThrow().replicaCount();
+        var otherHolders = site.nodes().stream()
+                .filter(node -> node.replicaCount() > 0 && !node.name().equals(name.toString()))
+                .toList();
+        List<String> unreachableNodes = otherHolders.stream()
+                .filter(node -> !node.reachable())
+                .map(SitePlacement.NodePlacement::name)
+                .toList();
+        if (!unreachableNodes.isEmpty()
+                && otherHolders.stream().allMatch(node -> node.replicaCount() > replicaCount + 1)) {
+            throw new ToolException(
+                    "%s is admitted, and gets its share once the unreachable nodes return or are removed: replica_count=%d, unreachable_nodes=%s"
+                            .formatted(name, replicaCount, unreachableNodes));
         }
     }
 
@@ -140,7 +159,7 @@ final class ClusterCommand {
         client.fetchBytes(ApiRequest.post(path, name.toString()));
     }
 
-    private static void waitForNode(
+    private static SitePlacement waitForNode(
             ApiClient client,
             NodeCommand.Target target,
             BiPredicate<SitePlacement, SitePlacement.NodePlacement> isDone) {
@@ -151,5 +170,6 @@ final class ClusterCommand {
                 site -> isDone.test(site, site.findNode(name).orElseThrow()),
                 site -> Placements.describeNode(site.findNode(name).orElseThrow()));
         target.output.printResult(placement, Placements::printPlacement);
+        return placement;
     }
 }

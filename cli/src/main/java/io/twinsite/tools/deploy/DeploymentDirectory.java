@@ -53,6 +53,7 @@ public record DeploymentDirectory(Path root) {
     public void generateFiles(Inventory inventory, boolean faultInjection) {
         ClusterIdentity identity = loadIdentity(inventory);
         identity.validateInventory(inventory);
+        requireAllSecrets();
         List<NodeConfig> configs = createNodeConfigs(inventory, identity, faultInjection);
         Credentials credentials =
                 Files.exists(getCredentialsFile()) ? Credentials.read(getCredentialsFile()) : Credentials.generate();
@@ -84,6 +85,17 @@ public record DeploymentDirectory(Path root) {
         ConfigFiles.write(
                 getClusterFile(),
                 new ClusterFile(admin.username(), admin.password(), cluster.bucket(), caFile, cluster.sites()));
+    }
+
+    /** Replacing only some of a cluster's secrets would make the running nodes refuse each restarted one. */
+    private void requireAllSecrets() {
+        for (Path file : List.of(root.resolve(CA_FILE), getCredentialsFile())) {
+            if (Files.exists(root.resolve(CA_KEY_FILE)) && !Files.exists(file)) {
+                throw new ToolException(
+                        "a file of the cluster is missing; restore it, or delete %s, %s and %s to replace every secret: file=%s"
+                                .formatted(CA_FILE, CA_KEY_FILE, CREDENTIALS_FILE, file));
+            }
+        }
     }
 
     private ClusterIdentity loadIdentity(Inventory inventory) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
+import io.twinsite.model.AttributeRules;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
@@ -120,6 +121,19 @@ final class RecordParser {
             if (Attributes.isLocalName(name) || attributes.put(name, json) != null) {
                 throw new IllegalArgumentException("attribute is site-local or repeated: name=" + name);
             }
+            validateAttribute(name, json);
+        }
+    }
+
+    /** A node's refusal would arrive only after later lines have been sent. */
+    private static void validateAttribute(String name, String json) {
+        Validation.requireInRange(
+                "attribute_path_length", AttributeRules.quoteName(name).length(), 1, AttributeRules.MAX_PATH_LENGTH);
+        if (AttributeRules.isReadOnlyName(name)) {
+            throw new IllegalArgumentException("attribute is read-only: name=" + name);
+        }
+        if (!AttributeRules.isValidJson(json)) {
+            throw new IllegalArgumentException("attribute value must be JSON without repeated fields: name=" + name);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkLoaderTest {
     private static final String INPUT = """
@@ -32,6 +33,21 @@ class BulkLoaderTest {
     @Test
     void namesLastLineThatWasSentAfterFailedWrite() throws IOException {
         assertThat(loadRecords(true, Status.FAILED, Status.WRITTEN).error()).contains("line 1", "lines up to 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'$schema': 1}", "{'': 1}", "{'a': {'b': 1, 'b': 2}}", "{'a': 1e99999999999}"})
+    void sendsNoLineAfterAttributeThatNodesRefuse(String attributes) throws IOException {
+        String input = "{'key': 'bad', 'body': 0, 'attributes': %s}\n"
+                        .formatted(attributes)
+                        .replace('\'', '"')
+                + INPUT;
+
+        LoadResult result = new BulkLoader(_ -> CompletableFuture.completedFuture(WriteOutcome.WRITTEN), true)
+                .loadRecords(new RecordReader(new ByteArrayInputStream(input.getBytes(UTF_8)), null), _ -> {});
+
+        assertThat(result.loadedCount()).isZero();
+        assertThat(result.error()).startsWith("line 1: attribute");
     }
 
     private static LoadResult loadRecords(boolean overwrite, Status... statuses) throws IOException {

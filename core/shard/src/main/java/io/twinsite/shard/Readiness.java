@@ -25,6 +25,15 @@ public final class Readiness {
                 .toList();
     }
 
+    /** Returns how many of {@code partitions} belong to {@code shard}, and have no replica there that has caught up. */
+    public static long countMissingReplicas(Shard shard, List<Integer> partitions) {
+        return partitions.stream()
+                .filter(shard.getId()::ownsPartition)
+                .map(shard.getRaft()::getStatus)
+                .filter(status -> status == null || status.isRecovering())
+                .count();
+    }
+
     private static boolean isCatchingUp(GroupStatus status) {
         return !isBlocked(status)
                 && status.damage() == null

@@ -68,7 +68,9 @@ public final class HttpApi {
 
     private static Set<Integer> findImpairedNodes(Site site, HealthCollector health, StatusCollector status) {
         var nodes = new HashSet<>(health.findStalledNodes());
-        nodes.addAll(status.collectReports(List.of(site)).getFirst().findNodesNeedingCopies());
+        var report = status.collectReports(List.of(site)).getFirst();
+        nodes.addAll(report.findNodesNeedingCopies());
+        nodes.addAll(report.findFullNodes());
         return nodes;
     }
 }

@@ -65,6 +65,10 @@ public final class BufferBudget {
             addUsage(-byteCount);
         }
 
+        public long getUsedBytes() {
+            return usedBytes.get();
+        }
+
         public String describeExhaustion(long requestedBytes) {
             return "buffers are full: requested_bytes=" + requestedBytes + ", connection_bytes=" + usedBytes
                     + ", connection_limit=" + maxConnectionBytes + ", node_bytes=" + usedPoolBytes + ", node_limit="

@@ -46,13 +46,21 @@ final class AccessControl {
     }
 
     Principal authenticateRequest(HttpHeaders headers) {
-        return authenticateBasic(headers.get(HttpHeaderNames.AUTHORIZATION, ""))
+        return decodeCredentials(headers)
+                .flatMap(fields -> authenticator.authenticatePassword(fields[0], fields[1]))
                 .orElseThrow(() -> new ApiException(
                         ProblemCode.UNAUTHENTICATED,
                         "the request needs Basic authentication with a valid username and password"));
     }
 
-    private Optional<Principal> authenticateBasic(String authorization) {
+    /** Returns the user that a request names, whatever its password. Any other name may be a mistyped password. */
+    Optional<String> findClaimedUsername(HttpHeaders headers) {
+        return decodeCredentials(headers).map(fields -> fields[0]).filter(authenticator::hasUser);
+    }
+
+    /** Returns the username and the password. */
+    private static Optional<String[]> decodeCredentials(HttpHeaders headers) {
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
         if (!authorization.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())) {
             return Optional.empty();
         }
@@ -60,7 +68,7 @@ final class AccessControl {
             byte[] decoded = Base64.getDecoder()
                     .decode(authorization.substring(BASIC_PREFIX.length()).strip());
             String[] fields = new String(decoded, UTF_8).split(":", 2);
-            return fields.length == 2 ? authenticator.authenticatePassword(fields[0], fields[1]) : Optional.empty();
+            return fields.length == 2 ? Optional.of(fields) : Optional.empty();
         } catch (IllegalArgumentException invalidBase64) {
             return Optional.empty();
         }

@@ -1,7 +1,6 @@
 package io.twinsite.server.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -9,9 +8,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.security.Authenticator;
+import io.twinsite.server.security.ConnectionLimiter;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,20 +19,23 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
     // A change feed URL carries a cursor for each of up to 1,024 partitions.
     private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
+    private static final double DESCRIPTOR_SHARE = 0.55;
 
     private final @Nullable SslContext tlsContext;
     private final RequestRouter router;
     private final BufferBudget budget;
-    private final Semaphore connectionPermits;
+    private final ConnectionLimiter connectionLimiter;
     private final Duration transferTimeout;
-    private final OpenRequests openRequests = new OpenRequests();
+    private final OpenRequests openRequests = new OpenRequests(System::nanoTime);
 
     public HttpChannelInitializer(
             List<Route> routes, Authenticator authenticator, @Nullable SslContext tlsContext, HttpLimits limits) {
         this.tlsContext = tlsContext;
         this.router = new RequestRouter(routes, authenticator);
         this.budget = limits.createBudget();
-        this.connectionPermits = new Semaphore(limits.maxConnectionCount());
+        this.connectionLimiter = new ConnectionLimiter(
+                authenticator,
+                () -> ConnectionLimiter.computeConnectionLimit(limits.maxConnectionCount(), DESCRIPTOR_SHARE));
         this.transferTimeout = limits.transferTimeout();
     }
 
@@ -43,11 +45,11 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
-        if (!connectionPermits.tryAcquire()) {
-            channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        ConnectionLimiter.Permit permit = connectionLimiter.admitConnection(channel);
+        if (permit == null) {
             return;
         }
-        channel.closeFuture().addListener(_ -> connectionPermits.release());
+        var headMeter = new RequestHeadMeter(permit);
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
@@ -57,7 +59,8 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
         channel.pipeline()
                 .addLast(
                         new WriteTimeoutHandler(transferTimeout.toMillis(), TimeUnit.MILLISECONDS),
+                        headMeter,
                         new HttpServerCodec(decoderConfig),
-                        new HttpConnection(channel, router, budget, transferTimeout, openRequests));
+                        new HttpConnection(channel, router, budget, transferTimeout, openRequests, permit, headMeter));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -17,6 +18,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.security.ConnectionLimiter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -45,17 +47,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Duration transferTimeout;
     private final ResponseWriter responseWriter;
     private final OpenRequests openRequests;
+    private final ConnectionLimiter.Permit permit;
+    private final RequestHeadMeter headMeter;
     private final Queue<HttpObject> pendingMessages = new ArrayDeque<>();
     private @Nullable Upload upload;
     private @Nullable Future<?> readTimeout;
     private boolean isResponding;
+    private boolean isStreaming;
 
     HttpConnection(
             Channel channel,
             RequestRouter router,
             BufferBudget budget,
             Duration transferTimeout,
-            OpenRequests openRequests) {
+            OpenRequests openRequests,
+            ConnectionLimiter.Permit permit,
+            RequestHeadMeter headMeter) {
+        this.permit = permit;
+        this.headMeter = headMeter;
         this.openRequests = openRequests;
         this.channel = channel;
         this.router = router;
@@ -71,8 +80,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        headMeter.recordMessage((HttpObject) message);
         pendingMessages.add((HttpObject) message);
         processMessages();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ConnectionLimiter.Revocation) {
+            closeRevokedStream();
+        }
     }
 
     @Override
@@ -106,6 +123,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(message);
             }
         }
+        if (pendingMessages.isEmpty()) {
+            headMeter.recordEmptyQueue();
+        }
         channel.config().setAutoRead(pendingMessages.isEmpty());
     }
 
@@ -122,6 +142,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startUpload(HttpRequest request, RequestRouter.Accepted accepted) {
+        if (accepted.principal() != null) {
+            permit.setPrincipal(accepted.principal());
+        }
         upload = new Upload(request, new RequestBody(accepted.maxBodyBytes(), account), accepted.handler());
         upload.body().validateSize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
@@ -137,6 +160,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         current.body().appendChunk(content.content());
         if (content instanceof LastHttpContent) {
+            openRequests.requireAccepting();
             upload = null;
             startResponse(current.request(), () -> {
                 try {
@@ -200,16 +224,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (response.streamer() != null) {
             // A change feed may never end, and its client resumes at another node.
             openRequests.removeConnection(this);
+            channel.eventLoop().execute(() -> {
+                isStreaming = true;
+                closeRevokedStream();
+            });
         }
         return responseWriter.writeResponse(request, response);
+    }
+
+    /** Any other response ends by itself, and the next request is authenticated again. */
+    private void closeRevokedStream() {
+        if (isStreaming && permit.isRevoked()) {
+            // A reset shows the truncation also to an HTTP/1.0 client.
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.close();
+        }
     }
 
     private void finishResponse() {
         openRequests.removeConnection(this);
         if (channel.isActive()) {
             isResponding = false;
+            isStreaming = false;
             restartReadTimeout();
             processMessages();
+            var _ = headMeter.updatePermit();
         }
     }
 

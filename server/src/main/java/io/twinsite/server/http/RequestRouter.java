@@ -23,12 +23,14 @@ import org.slf4j.LoggerFactory;
 final class RequestRouter {
     private static final Logger AUDIT_LOG = LoggerFactory.getLogger("audit");
     private static final int MAX_AUDITED_BODY_BYTES = 1024;
+    private static final int MAX_AUDITED_URI_LENGTH = 2048;
 
     /** The outcome of routing. */
     sealed interface Decision {}
 
     /** The request is answered by applying {@code handler} to its body. The handler does not throw. */
-    record Accepted(int maxBodyBytes, Function<byte[], ApiResponse> handler) implements Decision {}
+    record Accepted(@Nullable Principal principal, int maxBodyBytes, Function<byte[], ApiResponse> handler)
+            implements Decision {}
 
     /** The request is answered with {@code response}, and its body is discarded. */
     record Rejected(ApiResponse response) implements Decision {}
@@ -61,12 +63,12 @@ final class RequestRouter {
         Route route = match.route();
         Principal principal = authorizeRequest(route, request, clientAddress);
         var parameters = new Parameters(match, request.uri());
-        return new Accepted(route.maxBodyBytes(), body -> {
+        return new Accepted(principal, route.maxBodyBytes(), body -> {
             var apiRequest = new ApiRequest(principal, parameters, request.headers(), body);
             if (principal == null || !isAudited(route)) {
                 return invokeHandler(route, apiRequest);
             }
-            String action = describeAction(principal, request, clientAddress);
+            String action = describeAction(principal.name(), request, clientAddress);
             AUDIT_LOG.info(
                     "started: {}, body={}",
                     action,
@@ -82,16 +84,25 @@ final class RequestRouter {
         if (permission == null) {
             return null;
         }
-        // Other sites may link to the console's page, which holds no data.
-        if (!route.pathTemplate().equals("/")) {
-            AccessControl.requireSameOrigin(request.headers());
+        try {
+            // Other sites may link to the console's page, which holds no data.
+            if (!route.pathTemplate().equals("/")) {
+                AccessControl.requireSameOrigin(request.headers());
+            }
+            Principal principal = accessControl.authenticateRequest(request.headers());
+            AccessControl.requirePermission(principal, permission);
+            return principal;
+        } catch (ApiException denial) {
+            if (isAudited(route)) {
+                String username =
+                        accessControl.findClaimedUsername(request.headers()).orElse("(unknown)");
+                AUDIT_LOG.warn(
+                        "denied: {}, status={}",
+                        describeAction(username, request, clientAddress),
+                        denial.getCode().getHttpStatus());
+            }
+            throw denial;
         }
-        Principal principal = accessControl.authenticateRequest(request.headers());
-        if (isAudited(route) && !principal.hasPermission(permission)) {
-            AUDIT_LOG.warn("denied: {}", describeAction(principal, request, clientAddress));
-        }
-        AccessControl.requirePermission(principal, permission);
-        return principal;
     }
 
     private static ApiResponse invokeHandler(Route route, ApiRequest request) {
@@ -117,9 +128,14 @@ final class RequestRouter {
         return route.permission() == Permission.ADMINISTER && !route.method().equals(HttpMethod.GET);
     }
 
-    private static String describeAction(Principal principal, HttpRequest request, SocketAddress clientAddress) {
+    private static String describeAction(String username, HttpRequest request, SocketAddress clientAddress) {
         return "username=%s, client=%s, method=%s, uri=%s"
-                .formatted(principal.name(), clientAddress, request.method(), quoteText(request.uri()));
+                .formatted(
+                        username,
+                        clientAddress,
+                        request.method(),
+                        quoteText(request.uri()
+                                .substring(0, Math.min(request.uri().length(), MAX_AUDITED_URI_LENGTH))));
     }
 
     // JSON escaping keeps a client's control characters out of the log.

@@ -9,13 +9,11 @@ import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Authenticator;
+import io.twinsite.server.security.ConnectionLimiter;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Sets up each connection that the KV port accepts. */
 public final class KvChannelInitializer extends ChannelInitializer<Channel> {
@@ -27,7 +25,7 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
      */
     private static final int MAX_READS_PER_POLL = 128;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(KvChannelInitializer.class);
+    private static final double DESCRIPTOR_SHARE = 0.35;
 
     private final KvBackend backend;
     private final Authenticator authenticator;
@@ -35,7 +33,7 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     private final BufferBudget budget;
     private final ClusterMapCache maps;
     private final Set<KvConnection> connections = ConcurrentHashMap.newKeySet();
-    private final AtomicLong refusedConnectionCount = new AtomicLong();
+    private final ConnectionLimiter connectionLimiter;
 
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
     public KvChannelInitializer(
@@ -53,15 +51,21 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         this.authenticator = authenticator;
         this.tlsContext = tlsContext;
         this.budget = budget;
+        connectionLimiter = new ConnectionLimiter(
+                authenticator, () -> ConnectionLimiter.computeConnectionLimit(MAX_CONNECTION_COUNT, DESCRIPTOR_SHARE));
         maps = new ClusterMapCache(backend);
         backend.addMapListener(
                 () -> connections.forEach(connection -> connection.getNotifier().onMapChanged()));
     }
 
+    public boolean hasUnsentResponses() {
+        return connections.stream().anyMatch(KvConnection::hasUnsentResponses);
+    }
+
     @Override
     protected void initChannel(Channel channel) {
-        if (connections.size() >= MAX_CONNECTION_COUNT) {
-            refuseConnection(channel);
+        ConnectionLimiter.Permit permit = connectionLimiter.admitConnection(channel);
+        if (permit == null) {
             return;
         }
         channel.config()
@@ -69,23 +73,10 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
-        var connection =
-                new KvConnection(channel, new KvSession(authenticator, tlsContext != null), backend, maps, budget);
+        var connection = new KvConnection(
+                channel, new KvSession(authenticator, tlsContext != null), backend, maps, budget, permit);
         channel.pipeline().addLast(connection);
         connections.add(connection);
         channel.closeFuture().addListener(_ -> connections.remove(connection));
-    }
-
-    private void refuseConnection(Channel channel) {
-        long refusedCount = refusedConnectionCount.incrementAndGet();
-        // Logging only at powers of two keeps reconnecting clients from filling the log.
-        if (Long.bitCount(refusedCount) == 1) {
-            LOGGER.warn(
-                    "too many KV connections: limit={}, refused_count={}, client={}",
-                    MAX_CONNECTION_COUNT,
-                    refusedCount,
-                    channel.remoteAddress());
-        }
-        var _ = channel.close();
     }
 }

@@ -17,6 +17,7 @@ import io.twinsite.protocol.kv.KvMagic;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.security.ConnectionLimiter;
 import io.twinsite.server.security.Principal;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,6 +37,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private final Channel channel;
     private final KvSession session;
     private final BufferBudget.Account account;
+    private final ConnectionLimiter.Permit permit;
     private final ResponseWriter writer;
     private final ClusterMapNotifier notifier;
     private final RequestDispatcher dispatcher;
@@ -46,14 +48,26 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private long partialFrameBytes;
     private long frameCount;
     private boolean corrupt;
+    private boolean isAnonymous = true;
 
-    KvConnection(Channel channel, KvSession session, KvBackend backend, ClusterMapCache maps, BufferBudget budget) {
+    KvConnection(
+            Channel channel,
+            KvSession session,
+            KvBackend backend,
+            ClusterMapCache maps,
+            BufferBudget budget,
+            ConnectionLimiter.Permit permit) {
+        this.permit = permit;
         this.channel = channel;
         this.session = session;
         account = budget.openAccount();
         writer = new ResponseWriter(channel, account);
         notifier = new ClusterMapNotifier(channel, session, maps, writer);
         dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier);
+    }
+
+    boolean hasUnsentResponses() {
+        return writer.hasUnsentBytes();
     }
 
     ClusterMapNotifier getNotifier() {
@@ -83,7 +97,19 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         } catch (MalformedDataException e) {
             corrupt = true;
             sendError(new ReplyFactory(KvOpcode.NOOP, 0), KvStatus.INVALID, e);
-            var _ = channel.eventLoop().schedule(this::closeChannel, CLOSE_DELAY.toMillis(), MILLISECONDS);
+            closeAfterDelay();
+        }
+        if (!permit.trySetUsedBytes(isAnonymous ? account.getUsedBytes() : 0)) {
+            closeChannel();
+        }
+        writer.pauseReadingIfBacklogged();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ConnectionLimiter.Revocation && permit.isRevoked()) {
+            session.clearPrincipal();
+            closeAfterDelay();
         }
     }
 
@@ -109,6 +135,13 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     public boolean admitFrame(KvHeader header) {
         if (header.magic() != KvMagic.REQUEST && header.magic() != KvMagic.FRAMED_REQUEST) {
             throw new MalformedDataException("frame is not a request: magic=0x%02x".formatted(header.magic()));
+        }
+        // A handshake needs a few kilobytes, and the pool is for clients with credentials.
+        if (isAnonymous && account.getUsedBytes() > KvLimits.PRIVATE_BYTES / 2) {
+            closeChannel();
+        }
+        if (!channel.isOpen()) {
+            return false;
         }
         try {
             validateSize(header);
@@ -173,6 +206,10 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             writer.sendFrame(reply.createJsonResponse(KvStatus.SUCCESS, notifier.takeMap()));
         } else {
             writer.sendFrame(session.answerCommand(frame, reply));
+            if (session.isAuthenticated()) {
+                isAnonymous = false;
+                permit.setPrincipal(session.requirePrincipal());
+            }
         }
     }
 
@@ -200,6 +237,10 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         } else if (inputDetector.recordSample(partialFrameBytes > 0 ? frameCount : StallDetector.IDLE)) {
             closeStalledConnection("complete a request");
         }
+    }
+
+    private void closeAfterDelay() {
+        var _ = channel.eventLoop().schedule(this::closeChannel, CLOSE_DELAY.toMillis(), MILLISECONDS);
     }
 
     private void closeChannel() {

@@ -75,6 +75,10 @@ final class KvSession {
         return principal != null;
     }
 
+    void clearPrincipal() {
+        principal = null;
+    }
+
     boolean isBucketSelected() {
         return bucketSelected;
     }

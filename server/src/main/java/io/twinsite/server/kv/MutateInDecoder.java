@@ -29,6 +29,7 @@ final class MutateInDecoder {
         Condition storeCondition = decodeExtras(frame.extras());
         Condition condition = RequestDecoder.selectCondition(frame, storeCondition);
         List<PathSpec> specs = PathSpec.decodeSpecs(KvOpcode.MUTATE_IN, frame.value());
+        TransactionGuard.validateMutation(key, specs);
         boolean importOnly = !principal.hasPermission(Permission.WRITE);
         var edits = new ArrayList<AttributeEdit>(specs.size());
         // Invariant: an edit's index is its spec's index, which a response reports to the client.

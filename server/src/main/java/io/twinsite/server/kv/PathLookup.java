@@ -37,6 +37,7 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
     static PathLookup decodeLookup(KvFrame frame) {
         int documentFlags = PathOptions.readDocumentFlags(new ByteReader(frame.extras()), PathOptions.ACCESS_DELETED);
         List<PathSpec> specs = PathSpec.decodeSpecs(KvOpcode.LOOKUP_IN, frame.value());
+        TransactionGuard.validateLookup(specs, documentFlags != 0);
         boolean includesBody = false;
         for (PathSpec spec : specs) {
             validateSpec(spec, specs.size());

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /** Collects one connection's outgoing frames from any thread, and flushes the socket once per event loop turn. */
 final class ResponseWriter {
     private static final int QUEUE_CHUNK_LENGTH = 128;
     private static final int BATCH_BYTES = 128 << 10;
+    private static final int MAX_UNCHECKED_BYTES = 1 << 20;
 
     /** A larger value is written one slice per turn of the event loop, which also runs a shard. */
     private static final int SLICE_BYTES = 256 << 10;
@@ -26,11 +28,13 @@ final class ResponseWriter {
     private final Queue<KvFrame> queue = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH);
 
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
+    private final AtomicLong unflushedUncheckedBytes = new AtomicLong();
     private final Runnable flushTask = this::flushFrames;
     private final List<KvFrame> batch = new ArrayList<>();
     private long startedBatchCount;
     private long completedBatchCount;
     private boolean isWritingSlices;
+    private volatile boolean hasUnsentBytes;
 
     ResponseWriter(Channel channel, BufferBudget.Account account) {
         this.channel = channel;
@@ -39,6 +43,7 @@ final class ResponseWriter {
 
     void sendFrame(KvFrame frame) {
         account.reserveBytes(frame.getSizeBytes());
+        unflushedUncheckedBytes.addAndGet(frame.getSizeBytes());
         enqueueFrame(frame);
     }
 
@@ -56,9 +61,21 @@ final class ResponseWriter {
         return completedBatchCount < startedBatchCount ? completedBatchCount : StallDetector.IDLE;
     }
 
+    /** Returns whether the socket has not yet taken a flushed response. May be called from any thread. */
+    boolean hasUnsentBytes() {
+        return hasUnsentBytes;
+    }
+
     /** A client that does not read its responses gets no further requests read. */
     void updateAutoRead() {
         channel.config().setAutoRead(channel.isWritable() && !isWritingSlices);
+    }
+
+    /** {@link #sendFrame} checks no limit, so reading stops until the next flush once it has queued {@link #MAX_UNCHECKED_BYTES}. */
+    void pauseReadingIfBacklogged() {
+        if (unflushedUncheckedBytes.get() >= MAX_UNCHECKED_BYTES) {
+            channel.config().setAutoRead(false);
+        }
     }
 
     private void enqueueFrame(KvFrame frame) {
@@ -70,6 +87,7 @@ final class ResponseWriter {
 
     private void flushFrames() {
         flushScheduled.set(false);
+        unflushedUncheckedBytes.set(0);
         int batchBytes = 0;
         while (!isWritingSlices && queue.peek() != null) {
             KvFrame frame = queue.remove();
@@ -89,6 +107,7 @@ final class ResponseWriter {
             writeBatch(batchBytes);
         }
         channel.flush();
+        updateUnsentBytes();
         updateAutoRead();
     }
 
@@ -123,6 +142,11 @@ final class ResponseWriter {
     private void completeBatch(int sizeBytes) {
         completedBatchCount++;
         account.releaseBytes(sizeBytes);
+        updateUnsentBytes();
+    }
+
+    private void updateUnsentBytes() {
+        hasUnsentBytes = isWritingSlices || completedBatchCount < startedBatchCount;
     }
 
     // Unlike a queued task, a scheduled one lets the loop poll its sockets first.

@@ -4,6 +4,7 @@ import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
@@ -45,6 +46,16 @@ final class MemberExchange {
                 Thread.startVirtualThread(() -> tryExchange(peer));
             }
         }
+    }
+
+    /** Makes the next {@link #startExchanges} ask the nodes of this site again. */
+    void repeatSiteExchanges() {
+        sentTables.keySet().removeIf(peer -> peer.site() == services.self().site());
+    }
+
+    boolean hasMergedTableOfInitialNode() {
+        return services.config().members().stream()
+                .anyMatch(member -> member.initial() && hasMergedTableOf(ClusterMembers.toNodeId(member.name())));
     }
 
     /** Returns whether a majority of this site has stored the current table. */

@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.shard.peer.NodeId;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -53,6 +54,20 @@ final class MemberRegistry {
             }
         }
         return entries;
+    }
+
+    /**
+     * Returns the configured nodes that this one must dial although it knows nothing about them, because every initial node
+     * may have been removed. A table with an operator's decision comes from the cluster, and names the members.
+     */
+    List<Member> listSeedMembers() {
+        if (table.entries().stream().anyMatch(entry -> entry.version() != CONFIGURED_VERSION)) {
+            return List.of();
+        }
+        Set<NodeId> knownNodes = getEntries().keySet();
+        return config.members().stream()
+                .filter(member -> !knownNodes.contains(ClusterMembers.toNodeId(member.name())))
+                .toList();
     }
 
     /** Returns the entries of this node's site, by node number. */

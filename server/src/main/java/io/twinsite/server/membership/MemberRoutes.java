@@ -69,6 +69,22 @@ record MemberRoutes(
                     ProblemCode.AMBIGUOUS,
                     "only a minority of the site has stored the change; it spreads when the other nodes return");
         }
+        if (state == MemberState.LEAVING && isStaying(currentState)) {
+            undoRemovalWithoutRacks(node, currentState);
+        }
+    }
+
+    /** The majorities of two concurrent removals overlap, so by now at least one of them has seen the other. */
+    private void undoRemovalWithoutRacks(int node, MemberState previousState) {
+        try {
+            requireRacksWithout(node);
+        } catch (ApiException refusal) {
+            changeState(node, MemberState.ACTIVE);
+            if (previousState == MemberState.DRAINED) {
+                changeState(node, previousState);
+            }
+            throw refusal;
+        }
     }
 
     private void requireRacksWithout(int node) {

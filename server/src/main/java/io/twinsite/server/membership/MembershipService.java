@@ -3,11 +3,13 @@ package io.twinsite.server.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
 import java.time.Duration;
@@ -28,6 +30,8 @@ public final class MembershipService {
     /** Lets a removed node pass the news on, and lets one that boots learn that it was added again. */
     private static final Duration REMOVED_EXIT_DELAY = Duration.ofSeconds(10);
 
+    private static final Duration LEAVING_POLL_INTERVAL = Duration.ofSeconds(1);
+
     private final NodeServices services;
     private final MemberRegistry registry;
     private final MemberExchange exchange;
@@ -36,6 +40,8 @@ public final class MembershipService {
     private final LeadershipDrain drain;
     private final HolderReportCollector holderReports;
     private @Nullable MemberTable appliedTable;
+    private List<Member> appliedSeeds = List.of();
+    private @Nullable Deadline leavingPollDeadline;
     private @Nullable Deadline exitDeadline;
 
     public MembershipService(NodeServices services, ClusterVersion version) {
@@ -73,6 +79,11 @@ public final class MembershipService {
         applyTable();
         startLoop("member-exchange", () -> {
             applyTable();
+            // The other nodes send nothing to a node that they have removed.
+            if (leavingPollDeadline != null && leavingPollDeadline.hasExpired()) {
+                leavingPollDeadline = Deadline.fromNow(LEAVING_POLL_INTERVAL);
+                exchange.repeatSiteExchanges();
+            }
             exchange.startExchanges();
             if (exitDeadline != null && exitDeadline.hasExpired()) {
                 LOG.warn("stopping, because this node was removed; `twinsite cluster add-node` admits it again");
@@ -95,30 +106,32 @@ public final class MembershipService {
 
     private void applyTable() {
         MemberTable table = registry.getTable();
-        if (table.equals(appliedTable)) {
+        List<Member> seeds = exchange.hasMergedTableOfInitialNode() ? List.of() : registry.listSeedMembers();
+        if (table.equals(appliedTable) && seeds.equals(appliedSeeds)) {
             return;
         }
         appliedTable = table;
+        appliedSeeds = seeds;
         SortedMap<NodeId, MemberTable.Entry> entries = registry.getEntries();
         services.members()
-                .replaceMembers(entries.values().stream()
-                        .filter(entry -> entry.state() != MemberState.REMOVED)
-                        .map(MemberTable.Entry::member)
+                .replaceMembers(Stream.concat(
+                                seeds.stream(),
+                                entries.values().stream()
+                                        .filter(entry -> entry.state() != MemberState.REMOVED)
+                                        .map(MemberTable.Entry::member))
                         .toList());
         services.leaders().recordKnownNodeCount(entries.size());
         MemberState state = requireNonNull(entries.get(services.self())).state();
         drain.setDrained(state != MemberState.ACTIVE);
+        leavingPollDeadline = state == MemberState.LEAVING ? Deadline.fromNow(LEAVING_POLL_INTERVAL) : null;
         exitDeadline = state == MemberState.REMOVED ? Deadline.fromNow(REMOVED_EXIT_DELAY) : null;
     }
 
     private static void startLoop(String name, Runnable step) {
+        var task = new PeriodicTask(step);
         Thread.ofPlatform().name(name).daemon().start(() -> {
             while (true) {
-                try {
-                    step.run();
-                } catch (RuntimeException exception) {
-                    LOG.error("a step failed and will be repeated", exception);
-                }
+                task.run();
                 Blocking.sleepFor(PlacementCoordinator.POLL_INTERVAL);
             }
         });

@@ -3,6 +3,7 @@ package io.twinsite.server.node;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
+import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.DiskReserve;
 import io.twinsite.storage.CorruptionException;
@@ -59,7 +60,11 @@ public final class NodeStorage {
         walScrubber = wal.getLog().createScrubber();
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofVirtual().name("scrub-log").factory())
-                .scheduleWithFixedDelay(walScrubber::verifyNextRange, 0, WAL_SCRUB_STEP_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        new PeriodicTask(walScrubber::verifyNextRange),
+                        0,
+                        WAL_SCRUB_STEP_MILLIS,
+                        TimeUnit.MILLISECONDS);
     }
 
     /** Opens the node's data. An engine whose damage may cover every partition is set aside, and rebuilt by Raft. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Authenticator {
     private final byte[] saltSecret = generateSecret();
     private final byte[] digestSecret = generateSecret();
     private final Account unknownAccount;
+    private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
     private volatile Map<String, Account> accountsByUsername = Map.of();
     private List<Credentials.User> users = List.of();
 
@@ -38,18 +40,37 @@ public final class Authenticator {
     }
 
     /** Applies {@code newUsers} to later checks, and returns whether they differ from the current ones. */
-    synchronized boolean replaceUsers(List<Credentials.User> newUsers) {
+    public synchronized boolean replaceUsers(List<Credentials.User> newUsers) {
         if (newUsers.equals(users)) {
             return false;
         }
         var accounts = new HashMap<String, Account>();
         for (Credentials.User user : newUsers) {
             var principal = new Principal(user.username(), user.role());
-            accounts.put(user.username(), createAccount(principal, user.username(), user.password()));
+            accounts.put(
+                    user.username(),
+                    users.contains(user)
+                            ? getAccount(user.username())
+                            : createAccount(principal, user.username(), user.password()));
         }
         users = newUsers;
         accountsByUsername = accounts;
+        userListeners.forEach(Runnable::run);
         return true;
+    }
+
+    void addUserListener(Runnable listener) {
+        userListeners.add(listener);
+    }
+
+    /** Returns whether the password and the role with which {@code principal} was authenticated still apply. */
+    @SuppressWarnings("ReferenceEquality") // Each version of an account has its own instance.
+    boolean isCurrent(Principal principal) {
+        return getAccount(principal.name()).principal() == principal;
+    }
+
+    public boolean hasUser(String username) {
+        return accountsByUsername.containsKey(username);
     }
 
     public Optional<Principal> authenticatePassword(String username, String password) {

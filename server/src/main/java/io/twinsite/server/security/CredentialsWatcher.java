@@ -2,6 +2,7 @@ package io.twinsite.server.security;
 
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.Credentials;
+import io.twinsite.server.task.PeriodicTask;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -28,7 +29,10 @@ public final class CredentialsWatcher {
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("credentials").daemon().factory())
                 .scheduleWithFixedDelay(
-                        this::reloadUsers, POLL_INTERVAL_SECONDS, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                        new PeriodicTask(this::reloadUsers),
+                        POLL_INTERVAL_SECONDS,
+                        POLL_INTERVAL_SECONDS,
+                        TimeUnit.SECONDS);
     }
 
     void reloadUsers() {

@@ -4,6 +4,7 @@ import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.SpaceLevel;
@@ -11,7 +12,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /** Samples this node's totals every second, so that even the first status request shows rates. Thread-safe. */
@@ -27,20 +29,21 @@ final class RateSampler {
     private record Sample(long nanoTime, List<ShardTotals> shards) {}
 
     void startSampling(NodeServices services) {
-        Thread.ofVirtual().name("rate-sampler").start(() -> {
-            try {
-                while (true) {
-                    Blocking.sleepFor(SAMPLE_INTERVAL);
-                    DiskMonitor disk = services.storage().getDiskMonitor();
-                    diskForecast.recordSample(
-                            System.nanoTime(),
-                            disk.getFreeBytes() - disk.getReserve().reserveBytes());
-                    recordSample(Blocking.awaitResult(services.shards().callAllShards(RateSampler::readTotals)));
-                }
-            } catch (RejectedExecutionException stopped) {
-                // The shards have shut down.
-            }
-        });
+        long intervalMillis = SAMPLE_INTERVAL.toMillis();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofVirtual().name("rate-sampler").factory())
+                .scheduleWithFixedDelay(
+                        new PeriodicTask(() -> sampleTotals(services)),
+                        intervalMillis,
+                        intervalMillis,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private void sampleTotals(NodeServices services) {
+        DiskMonitor disk = services.storage().getDiskMonitor();
+        diskForecast.recordSample(
+                System.nanoTime(), disk.getFreeBytes() - disk.getReserve().reserveBytes());
+        recordSample(Blocking.awaitResult(services.shards().callAllShards(RateSampler::readTotals)));
     }
 
     NodeReport.DiskState describeDisk(DiskMonitor disk) {

@@ -87,6 +87,13 @@ public final class SiteReport {
                 .collect(Collectors.toSet());
     }
 
+    public Set<Integer> findFullNodes() {
+        return getNodeReports().stream()
+                .filter(DiskAlerts::isDiskFull)
+                .map(report -> report.node().number())
+                .collect(Collectors.toSet());
+    }
+
     /** Returns the number of partitions that are merging their full state with the other site (rule 10). */
     public long countMergingPartitions() {
         return sumPartitions(status -> status.recoveryState() == RecoveryState.NONE ? 0 : 1);

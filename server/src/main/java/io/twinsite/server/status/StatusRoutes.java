@@ -111,16 +111,44 @@ public final class StatusRoutes {
                 .filter(leader -> leader == LeaderDirectory.NO_LEADER)
                 .count();
         if (unreadyReplicaCount > 0 || unknownLeaderCount > 0) {
-            throw new ApiException(
-                    ProblemCode.UNAVAILABLE,
-                    "the node is not ready: unready_replica_count=%d, waiting_replica_count=%d, unknown_leader_count=%d"
-                            .formatted(
-                                    unreadyReplicaCount,
-                                    collector.createLocalReport().countWaitingReplicas(),
-                                    unknownLeaderCount));
+            throw createUnreadyException(unreadyReplicaCount, unknownLeaderCount);
         }
-        hasBeenReady = true;
+        if (!hasBeenReady) {
+            requireAssignedReplicas();
+            hasBeenReady = true;
+        }
         return ApiResponse.ofJson(Map.of("status", "ready"));
+    }
+
+    /** An added node with an empty disk opens no replica by itself, so only the leaders know which ones it lacks. */
+    private void requireAssignedReplicas() {
+        var ledPartitions = collector
+                .collectReports(List.of(services.self().site()))
+                .getFirst()
+                .getLedPartitions();
+        List<Integer> assignedPartitions = ledPartitions.stream()
+                .filter(partition -> partition.voters().contains(services.self().number()))
+                .map(ShardReport.LedPartition::partition)
+                .toList();
+        long missingCount = Blocking.awaitResult(services.shards()
+                        .callAllShards(shard -> Readiness.countMissingReplicas(shard, assignedPartitions)))
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        int unknownLeaderCount = services.config().partitionCount() - ledPartitions.size();
+        if (missingCount > 0 || unknownLeaderCount > 0) {
+            throw createUnreadyException(missingCount, unknownLeaderCount);
+        }
+    }
+
+    private ApiException createUnreadyException(long unreadyReplicaCount, long unknownLeaderCount) {
+        return new ApiException(
+                ProblemCode.UNAVAILABLE,
+                "the node is not ready: unready_replica_count=%d, waiting_replica_count=%d, unknown_leader_count=%d"
+                        .formatted(
+                                unreadyReplicaCount,
+                                collector.createLocalReport().countWaitingReplicas(),
+                                unknownLeaderCount));
     }
 
     private List<Site> parseScope(ApiRequest request) {

@@ -5,6 +5,7 @@ import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.StorageException;
 import java.time.Duration;
@@ -31,17 +32,23 @@ public final class VersionNegotiator {
     public void startNegotiation() {
         Thread.startVirtualThread(() -> {
             ClusterVersion clusterVersion = services.storage().getClusterVersion();
+            var task = new PeriodicTask(() -> activateAgreedVersion(clusterVersion));
             while (!clusterVersion.isActive(ClusterVersion.LATEST)) {
-                List<NodeId> nodes = services.members().getNodeIds();
-                int version = VersionOffer.selectVersion(Blocking.mapConcurrently(nodes, this::fetchOffer).stream()
-                        .flatMap(Optional::stream)
-                        .toList());
-                if (!clusterVersion.isActive(version)) {
-                    activateVersion(version);
-                }
-                Blocking.sleepFor(POLL_INTERVAL_PER_NODE.multipliedBy(nodes.size()));
+                task.run();
+                Blocking.sleepFor(POLL_INTERVAL_PER_NODE.multipliedBy(
+                        services.members().getNodeIds().size()));
             }
         });
+    }
+
+    private void activateAgreedVersion(ClusterVersion clusterVersion) {
+        List<NodeId> nodes = services.members().getNodeIds();
+        int version = VersionOffer.selectVersion(Blocking.mapConcurrently(nodes, this::fetchOffer).stream()
+                .flatMap(Optional::stream)
+                .toList());
+        if (!clusterVersion.isActive(version)) {
+            activateVersion(version);
+        }
     }
 
     private VersionOffer createOffer() {

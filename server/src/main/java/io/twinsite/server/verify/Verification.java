@@ -12,6 +12,7 @@ import io.twinsite.server.status.ShardReport;
 import io.twinsite.server.status.SiteReport;
 import io.twinsite.server.status.StatusCollector;
 import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.placement.InitialPlacement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,6 +97,13 @@ final class Verification {
         if (!site.listWaitingPartitions().isEmpty()) {
             obstacles.add("partitions at %s started empty and wait for the other site: partition_count=%d"
                     .formatted(siteName, site.listWaitingPartitions().size()));
+        }
+        long underReplicatedCount = ledPartitions.stream()
+                .filter(partition -> partition.voters().size() < InitialPlacement.REPLICA_COUNT)
+                .count();
+        if (underReplicatedCount > 0) {
+            obstacles.add("partitions at %s have fewer than %d replicas: partition_count=%d"
+                    .formatted(siteName, InitialPlacement.REPLICA_COUNT, underReplicatedCount));
         }
         site.getUnreachableNodes().stream()
                 .filter(node -> ledPartitions.stream()

@@ -29,7 +29,7 @@ import java.util.List;
 
 /** The client's end of an in-memory KV connection with a simulated clock. */
 final class EmbeddedClient {
-    private static final Credentials CREDENTIALS = Credentials.generate();
+    static final Credentials CREDENTIALS = Credentials.generate();
     private static final Authenticator AUTHENTICATOR = new Authenticator(CREDENTIALS);
     private static final int CLOCK_STEP_MILLIS = 10;
 
@@ -38,7 +38,11 @@ final class EmbeddedClient {
     private int nextOpaque = 1;
 
     EmbeddedClient(KvBackend backend, BufferBudget budget) {
-        channel = new EmbeddedChannel(new KvChannelInitializer(backend, AUTHENTICATOR, null, budget));
+        this(backend, budget, AUTHENTICATOR);
+    }
+
+    EmbeddedClient(KvBackend backend, BufferBudget budget, Authenticator authenticator) {
+        channel = new EmbeddedChannel(new KvChannelInitializer(backend, authenticator, null, budget));
         channel.freezeTime();
     }
 

@@ -22,6 +22,7 @@ import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.protocol.kv.PathSpec;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,26 @@ class KvPathCommandTest {
 
         assertThat(ByteBuffer.wrap(client.receiveFrame().extras()).getLong(Long.BYTES))
                 .isEqualTo(VERSION.timestamp());
+    }
+
+    @Test
+    void refusesFirstCommandsOfTransaction() {
+        byte[] lookup = PathSpec.encodeSpecs(
+                KvOpcode.LOOKUP_IN,
+                List.of(
+                        new PathSpec(PathSpec.GET, PathSpec.FLAG_ATTRIBUTE, "txn.id", NO_BYTES),
+                        new PathSpec(PathSpec.GET, PathSpec.FLAG_ATTRIBUTE, "$document", NO_BYTES)));
+        byte[] mutation = PathSpec.encodeSpecs(
+                KvOpcode.MUTATE_IN,
+                List.of(new PathSpec(PathSpec.INSERT, PathSpec.FLAG_ATTRIBUTE, "attempts.a.ts", new byte[] {'1'})));
+
+        client.sendFrame(
+                client.createRequest(KvOpcode.LOOKUP_IN, new byte[] {PathOptions.ACCESS_DELETED}, "key", lookup));
+        client.sendFrame(client.createRequest(KvOpcode.MUTATE_IN, NO_BYTES, "_txn:atr-1-#a", mutation));
+
+        assertThat(client.receiveFrames())
+                .hasSize(2)
+                .allSatisfy(frame -> assertError(frame, KvStatus.NOT_SUPPORTED, "transactions"));
     }
 
     @Test

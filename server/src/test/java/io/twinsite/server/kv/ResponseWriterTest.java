@@ -26,6 +26,22 @@ class ResponseWriterTest {
     private final ResponseWriter writer = new ResponseWriter(channel, budget.openAccount());
 
     @Test
+    void reportsResponseUntilSocketHasTakenIt() {
+        channel.pipeline().addLast(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
+        writer.sendFrame(createFrame(LARGE_VALUE_BYTES));
+        runAllTasks();
+        assertThat(writer.hasUnsentBytes()).isTrue();
+
+        channel.pipeline().removeLast();
+        channel.flush();
+        runAllTasks();
+        assertThat(writer.hasUnsentBytes()).isFalse();
+    }
+
+    @Test
     void writesLargeValuesInSlicesWithoutInterleavingOtherFrames() {
         var expectedFrames =
                 List.of(createFrame(10), createFrame(LARGE_VALUE_BYTES), createFrame(1 << 20), createFrame(20));

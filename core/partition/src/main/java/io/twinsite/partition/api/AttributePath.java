@@ -1,12 +1,13 @@
 package io.twinsite.partition.api;
 
+import io.twinsite.model.AttributeRules;
 import io.twinsite.model.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Parses an attribute name followed by dot-separated field names. Backticks quote a name; a doubled one is literal. */
 public final class AttributePath {
-    public static final int MAX_LENGTH = 1024;
+    public static final int MAX_LENGTH = AttributeRules.MAX_PATH_LENGTH;
     public static final int MAX_DEPTH = 32;
 
     private static final char QUOTE = '`';

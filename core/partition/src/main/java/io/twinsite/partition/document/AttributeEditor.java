@@ -1,11 +1,7 @@
 package io.twinsite.partition.document;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.twinsite.model.AttributeRules;
 import io.twinsite.model.Attributes;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.AttributeEdit.Operation;
@@ -23,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies validated edits to a copy of one document's user and local attributes. */
 final class AttributeEditor {
-    // An earlier release converts each number of an edited attribute to a BigDecimal, so validation does too.
-    private static final ObjectMapper JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .build();
-
     private final long newCas;
     private final MutableAttributes userAttributes;
     private final MutableAttributes localAttributes;
@@ -41,11 +31,7 @@ final class AttributeEditor {
     }
 
     static boolean isJson(String text) {
-        try {
-            return SimpleJson.isSimpleValue(text) || !JSON.readTree(text).isMissingNode();
-        } catch (JsonProcessingException | NumberFormatException exception) {
-            return false;
-        }
+        return SimpleJson.isSimpleValue(text) || AttributeRules.isValidJson(text);
     }
 
     void applyEdits(List<AttributeEdit> edits) throws RequestException {

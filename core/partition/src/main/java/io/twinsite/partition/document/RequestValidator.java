@@ -1,5 +1,6 @@
 package io.twinsite.partition.document;
 
+import io.twinsite.model.AttributeRules;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.AttributeEdit;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the faults of a request that do not depend on the document, so that they are reported before it is accepted. */
 public final class RequestValidator {
-    private static final String VERSION_ATTRIBUTE = "_vv";
-    private static final String VIRTUAL_ATTRIBUTE_PREFIX = "$";
-
     private RequestValidator() {}
 
     /** Returns null if {@code request} is valid. */
@@ -88,7 +86,7 @@ public final class RequestValidator {
         } catch (MalformedDataException exception) {
             return new Failure(ErrorCode.PATH_INVALID, String.valueOf(exception.getMessage()), index);
         }
-        if (name.equals(VERSION_ATTRIBUTE) || name.startsWith(VIRTUAL_ATTRIBUTE_PREFIX)) {
+        if (AttributeRules.isReadOnlyName(name)) {
             return new Failure(ErrorCode.READ_ONLY_ATTRIBUTE, "attribute is read-only: name=" + name, index);
         }
         boolean isValueValid = edit.operation() == AttributeEdit.Operation.REMOVE

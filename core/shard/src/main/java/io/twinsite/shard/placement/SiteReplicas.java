@@ -93,12 +93,21 @@ public final class SiteReplicas {
         var excludedNodes = new TreeSet<>(nodes);
         excludedNodes.addAll(impairedNodes);
         return IntStream.range(0, getPartitionCount())
-                .filter(partition -> nodes.stream().anyMatch(getMembership(partition)::isVoter))
+                .filter(partition -> !isMembershipKnown(partition, nodes)
+                        || nodes.stream().anyMatch(getMembership(partition)::isVoter))
                 .filter(partition -> findLeader(partition)
                         .filter(leader -> hasQuorumWithout(leader, excludedNodes))
                         .isEmpty())
                 .boxed()
                 .toList();
+    }
+
+    /** Without a leader, a replica's membership may be outdated, and only {@code nodes} can tell that they hold no replica. */
+    private boolean isMembershipKnown(int partition, Set<Integer> nodes) {
+        return findLeader(partition).isPresent()
+                || (reportingNodes.containsAll(nodes)
+                        && !getMembership(partition).equals(Membership.UNKNOWN)
+                        && getReplicas(partition).stream().noneMatch(replica -> nodes.contains(replica.node())));
     }
 
     boolean hasMovingPartition() {

@@ -27,6 +27,15 @@ class SiteReplicasTest {
                 .containsExactly(0);
     }
 
+    @Test
+    void partitionWithoutAnyReportMayDependOnEveryNode() {
+        var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
+        statusesByNode.put(4, List.of());
+
+        assertThat(new SiteReplicas(1, statusesByNode).findPartitionsDependingOn(Set.of(2), Set.of()))
+                .containsExactly(0);
+    }
+
     /** Node 1 leads the only partition, and both followers hold its whole log. */
     private static SiteReplicas createReplicas(boolean isNode3Replaying) {
         var followers = List.of(

@@ -21,6 +21,7 @@ import io.twinsite.protocol.kv.KvFrameParser;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.PathSpec;
 import io.twinsite.server.security.Authenticator;
+import io.twinsite.server.security.ConnectionLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KvFuzzTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
     private static final Authenticator AUTHENTICATOR = new Authenticator(CREDENTIALS);
+    private static final ConnectionLimiter CONNECTION_LIMITER =
+            new ConnectionLimiter(AUTHENTICATOR, () -> Integer.MAX_VALUE);
     private static final int MAX_REQUEST_COUNT = 16;
     private static final int MAX_TOKEN_COUNT = 12;
     private static final byte[] INITIAL_BODY = "{\"a\":[1,{\"b\":2}]}".getBytes(UTF_8);
@@ -147,7 +150,13 @@ class KvFuzzTest {
         var budget = KvLimits.createDefaultBudget();
         channel.freezeTime();
         channel.pipeline()
-                .addLast(new KvConnection(channel, openSession(), backend, new ClusterMapCache(backend), budget));
+                .addLast(new KvConnection(
+                        channel,
+                        openSession(),
+                        backend,
+                        new ClusterMapCache(backend),
+                        budget,
+                        CONNECTION_LIMITER.admitConnection(channel)));
 
         channel.writeInbound(Unpooled.wrappedBuffer(input));
         backend.runUntilIdle(Duration.ZERO);

@@ -1,0 +1,2 @@
+/** Support for the node's background tasks. */
+package io.twinsite.server.task;

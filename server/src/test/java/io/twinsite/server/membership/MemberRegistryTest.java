@@ -1,0 +1,52 @@
+package io.twinsite.server.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.protocol.config.Member;
+import io.twinsite.protocol.config.NodeConfig;
+import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.config.Tuning;
+import io.twinsite.protocol.http.MemberState;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberRegistryTest {
+    @Test
+    void newNodeDialsEveryConfiguredNodeUntilItHasTheClusterTable(@TempDir Path directory) {
+        List<Member> members = Stream.of(
+                        "east-1", "east-2", "east-3", "east-4", "east-5", "east-6", "west-1", "west-2", "west-3")
+                .map(MemberRegistryTest::createMember)
+                .toList();
+        var registry = new MemberRegistry(
+                new NodeConfig(
+                        NodeName.parse("east-6"),
+                        "test",
+                        directory,
+                        "localhost",
+                        16,
+                        1,
+                        null,
+                        null,
+                        members,
+                        directory,
+                        null,
+                        false,
+                        Tuning.DEFAULTS),
+                ClusterVersion.createLatest());
+
+        registry.mergeEntries(List.of(new MemberTable.Entry(createMember("east-5"), MemberState.ACTIVE, 0)));
+        assertThat(registry.listSeedMembers()).containsExactly(createMember("east-4"));
+
+        registry.mergeEntries(List.of(new MemberTable.Entry(createMember("east-1"), MemberState.REMOVED, 7)));
+        assertThat(registry.listSeedMembers()).isEmpty();
+    }
+
+    private static Member createMember(String text) {
+        var name = NodeName.parse(text);
+        return new Member(name, text, 1, 2, 3, "rack-" + name.number(), null, name.number() <= 3);
+    }
+}
