@@ -106,7 +106,7 @@ final class DocumentCommand {
             DamagePrinter.printSilentNodes(client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class), key);
         }
         confirmation.confirmAction(
-                "This deletes the document at both sites, and with it any other version at the other site and any copy on a node that does not answer.");
+                "This deletes the document at both sites, if all its replicas confirm that they have no intact copy.");
         sendWrite(ApiRequest.post(ApiPaths.ACCEPT_LOSS, key), "Deleted " + key, site, output);
     }
 

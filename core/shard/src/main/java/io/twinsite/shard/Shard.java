@@ -158,8 +158,13 @@ public final class Shard implements AutoCloseable {
         requestExecutor =
                 new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor());
         admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count());
-        recordRepairer =
-                new RecordRepairer(settings.self(), environment.clock(), environment.leaders(), peerShards, raft);
+        recordRepairer = new RecordRepairer(
+                settings.self(),
+                environment.clock(),
+                environment.leaders(),
+                peerShards,
+                raft,
+                storeContext.getStorage());
     }
 
     /** Opens the stored replicas and those that the site's first placement assigns to this node. Call once, first. */
@@ -277,7 +282,7 @@ public final class Shard implements AutoCloseable {
                     > settings.store().clockSkewBound().toMillis();
             health.recordLocalState(siteSpace.getLocalLevel() != SpaceLevel.AVAILABLE, isClockSkewed);
         }
-        raft.setLeadershipEligible(!isDrained && health.isHealthy());
+        raft.setLeadershipEligible(!isDrained && health.isHealthy() && !recordRepairer.isAwaitingRebuild());
         persistence.tick(clock.getMonotonicNanos());
         damageBarrier.reportStoredDamage();
         raft.tick();
@@ -392,6 +397,11 @@ public final class Shard implements AutoCloseable {
         @Override
         public int getShardCount(int nodeId) {
             return peerShards.getShardCount(new NodeId(settings.self().site(), nodeId));
+        }
+
+        @Override
+        public boolean answersSnapshotRequests(int groupId, int leaderId) {
+            return peerShards.answersRepairRequests(new NodeId(settings.self().site(), leaderId), groupId);
         }
 
         @Override

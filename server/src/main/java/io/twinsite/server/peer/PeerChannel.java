@@ -7,11 +7,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.peer.ShardTransport;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
@@ -94,6 +96,21 @@ public final class PeerChannel {
             return true;
         }
         return writeFrame(peer, shardIndex, kind, buffer, length);
+    }
+
+    public ShardTransport createShardTransport() {
+        return new ShardTransport() {
+            @Override
+            public void sendFrame(NodeId target, int shardIndex, FrameKind kind, byte[] buffer, int length) {
+                PeerChannel.this.sendFrame(target, shardIndex, kind, buffer, length);
+            }
+
+            @Override
+            public int getPeerVersion(NodeId target, int shardIndex) {
+                PeerConnection connection = connections.get(new Endpoint(target, shardIndex));
+                return connection == null ? ClusterVersion.LATEST : connection.getPeerVersion();
+            }
+        };
     }
 
     private boolean writeFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] buffer, int length) {

@@ -80,6 +80,10 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return true;
     }
 
+    int getPeerVersion() {
+        return handshake.getPeerVersion();
+    }
+
     void close() {
         var _ = channel.close();
     }

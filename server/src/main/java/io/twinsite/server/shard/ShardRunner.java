@@ -57,7 +57,8 @@ public final class ShardRunner implements PeerListener {
         turns = new TurnScheduler(eventLoop, this::flushShard);
         peerChannel =
                 new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
-        shard = shardFactory.apply(peerChannel::sendFrame, input -> eventLoop.execute(() -> deliverInput(input)));
+        shard = shardFactory.apply(
+                peerChannel.createShardTransport(), input -> eventLoop.execute(() -> deliverInput(input)));
         latencies = new ShardLatencies(shard);
     }
 

@@ -21,6 +21,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.repair.RepairStatus;
 import io.twinsite.simulation.cluster.NodeDisks;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,6 +201,127 @@ class RecordRepairTest {
     }
 
     @Test
+    void reportsNoLossWhileCopyWaitsForLocalReplicaToCatchUp() {
+        scenario.cutLink();
+        var follower = listReplicas().getLast();
+        cluster.setFrameFilter((target, kind) -> target.equals(follower.node().getId()) && kind == FrameKind.RAFT);
+        IntStream.range(0, 20).forEach(index -> scenario.putDocument(EAST, index));
+        flipBits(List.of(follower.node()), KEY_TEXT);
+        assertThat(follower.hasIntactDocuments()).isFalse();
+
+        scheduler.scheduleAfter(SETTLING_DURATION.toNanos(), () -> cluster.setFrameFilter((_, _) -> false));
+
+        waitForRepairWithoutLoss(follower);
+    }
+
+    @Test
+    void endsLossWhenMetadataIsRestoredAndBodyIsNotYetRequested() {
+        long position = ScanOrder.getPosition(KEY);
+        var records = getLeader().partition().getRecords();
+        var copy = records.readMetadataCopy(position);
+        flipBits(eastNodes, KEY_TEXT);
+        var repair = records.startRepair(position);
+        repair.refreshDamage();
+        repair.markLost(false);
+        assertThat(repair.isLost()).isTrue();
+
+        repair.offerMetadata(copy, true);
+
+        assertThat(repair.refreshDamage()).isTrue();
+        assertThat(repair.isLost()).isFalse();
+    }
+
+    @Test
+    void takesBodyFromOtherSiteWithoutLossBesideSilentReplica() {
+        var leader = getLeader();
+        listReplicas().getLast().process().setPaused(true);
+        flipBits(eastNodes, BODY);
+
+        waitForRepairWithoutLoss(leader);
+    }
+
+    @Test
+    void takesBodyThatOnlyFollowersOfOtherSiteHold() {
+        restartSite(WEST);
+        flipBits(eastNodes, BODY);
+        flipBit(cluster.findLeader(cluster.getGroup(WEST, KEY)).orElseThrow().node(), BODY);
+
+        waitForRepairWithoutLoss(getLeader());
+    }
+
+    @Test
+    void rebuildsReplicaWhosePeersSupplyNoRecordCopies() {
+        var leader = getLeader();
+        cluster.setFirstVersionNodes(cluster.getNodes().stream()
+                .filter(node -> node != leader.node())
+                .map(SimulatedNode::getId)
+                .collect(Collectors.toSet()));
+        flipBits(List.of(leader.node()), BODY);
+
+        waitForRepairWithoutLoss(leader);
+
+        scenario.waitUntilQuiescent();
+        assertThat(leader.listDocuments()).hasSize(1);
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @Test
+    void refusesToAcceptLossOfDocumentThatOtherSiteHolds() {
+        loseDocument(KEY_TEXT);
+
+        assertLossIsRefused("holds an intact copy");
+        assertThat(readBody(WEST)).isEqualTo(BODY);
+    }
+
+    @Test
+    void refusesToAcceptLossWhileOtherSiteIsUnreachable() {
+        var healLink = scenario.cutLink();
+        loseDocument(BODY);
+
+        assertLossIsRefused("may hold an intact copy");
+
+        healLink.run();
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesToAcceptLossWhileReplicaIsSilent(Site silentSite) {
+        restartSite(WEST);
+        var silentNode = cluster.listReplicas(cluster.getGroup(silentSite, KEY)).stream()
+                .filter(replica -> !replica.partition().isLeader())
+                .findFirst()
+                .orElseThrow()
+                .node();
+        silentNode.getProcess().setPaused(true);
+        flipBits(cluster.getNodes().stream().filter(node -> node != silentNode).toList(), BODY);
+        assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
+        scheduler.runFor(SETTLING_DURATION);
+
+        assertLossIsRefused("may hold an intact copy");
+
+        silentNode.getProcess().setPaused(false);
+        scenario.waitUntilQuiescent();
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY_TEXT, BODY})
+    void acceptsLossOfDocumentWithoutAnyIntactCopy(String target) {
+        restartSite(WEST);
+        flipBits(cluster.getNodes(WEST), BODY);
+        loseDocument(target);
+        scheduler.runFor(SETTLING_DURATION);
+
+        assertThat(acceptLoss()).isInstanceOf(Response.Written.class);
+
+        assertSitesConverge();
+        assertThat(((Response.Found) getDocument(WEST)).document().metadata().deleted())
+                .isTrue();
+    }
+
+    @Test
     void refusesBodyOfOtherVersion() {
         assertThat(scenario.executeRequest(WEST, new Request.Lock(KEY, 30_000)))
                 .isInstanceOf(Response.LockGranted.class);
@@ -266,14 +389,15 @@ class RecordRepairTest {
     }
 
     @Test
-    void defersReplicatedWriteUntilLossOfMetadataIsAccepted() {
+    void defersReplicatedWriteUntilLostMetadataIsReplaced() {
         flipBits(eastNodes, KEY_TEXT);
         putDocument(WEST, NEW_BODY);
         assertThat(hasError(getDocument(EAST), ErrorCode.DATA_LOST)).isTrue();
         assertThat(getLeader().getQueries().getStatus().deferredCount()).isOne();
         assertThat(getStatus(getLeader()).lostDocuments().getFirst().key()).isEqualTo(KEY);
 
-        assertThat(acceptLoss()).isInstanceOf(Response.Written.class);
+        assertLossIsRefused("holds an intact copy");
+        deleteDocument();
         scenario.waitUntilQuiescent();
 
         assertThat(((Response.Found) getDocument(WEST)).document().metadata().deleted())
@@ -313,14 +437,14 @@ class RecordRepairTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void sitesConvergeAfterLostMetadataIsReplaced(boolean acceptsLoss) {
+    void sitesConvergeAfterLostMetadataIsReplaced(boolean isDelete) {
         putDocument(WEST, BODY);
         restartEast();
         var healLink = scenario.cutLink();
         loseDocument(KEY_TEXT);
 
-        if (acceptsLoss) {
-            assertThat(acceptLoss()).isInstanceOf(Response.Written.class);
+        if (isDelete) {
+            deleteDocument();
         } else {
             putDocument(EAST, NEW_BODY);
         }
@@ -455,12 +579,35 @@ class RecordRepairTest {
                 .isEqualTo(currentCopy.metadataByKey().get(KEY).version());
     }
 
-    /** Moves the documents out of memory, and lets the scrub's first pass end. */
     private void restartEast() {
+        restartSite(EAST);
+    }
+
+    /** Moves the documents out of memory, and lets the scrub's first pass end. */
+    private void restartSite(Site site) {
         scheduler.runFor(SETTLING_DURATION);
-        eastNodes.forEach(SimulatedNode::cutPower);
-        eastNodes.forEach(SimulatedNode::startProcess);
+        cluster.getNodes(site).forEach(SimulatedNode::cutPower);
+        cluster.getNodes(site).forEach(SimulatedNode::startProcess);
         scheduler.runFor(SETTLING_DURATION);
+    }
+
+    private void waitForRepairWithoutLoss(Replica replica) {
+        scenario.waitUntil(() -> {
+            assertThat(getStatus(replica).lostDocuments()).isEmpty();
+            return replica.hasIntactDocuments();
+        });
+    }
+
+    private void assertLossIsRefused(String expectedMessage) {
+        assertThat(acceptLoss())
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.message()).contains(expectedMessage));
+    }
+
+    private void deleteDocument() {
+        assertThat(scenario.executeRequest(EAST, new Request.Write(KEY, new Update.Delete(), Condition.NONE)))
+                .isInstanceOf(Response.Written.class);
     }
 
     private void waitForMerge() {

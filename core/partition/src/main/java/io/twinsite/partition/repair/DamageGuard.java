@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a leader's work on a damaged document waiting for its repair, while other documents are served. */
 public final class DamageGuard implements DamageCheck {
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+    private static final String NOT_LOST_REASON = "the document is not lost";
 
     private final LeaderState state;
     private final DocumentWriter documents;
@@ -45,6 +46,7 @@ public final class DamageGuard implements DamageCheck {
     private final LostDocuments lostDocuments;
     private final BiConsumer<Request, Consumer<Response>> submitter;
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
+    private boolean isClosed;
 
     private record Waiter(Request request, Consumer<Response> callback) {}
 
@@ -74,6 +76,7 @@ public final class DamageGuard implements DamageCheck {
                 replaceLostMetadata(request.key());
                 submitter.accept(request, callback);
             } else {
+                records.requestRepair(position);
                 callback.accept(createFailure(request.key()));
             }
             return;
@@ -96,15 +99,30 @@ public final class DamageGuard implements DamageCheck {
         }
     }
 
-    /** Deletes the document if it is lost. */
+    /** Deletes the document if it is lost, and every replica of both sites confirms that it has no intact version. */
     public void acceptLoss(Key key, Consumer<Response> callback) {
+        Consumer<String> onRefused =
+                reason -> callback.accept(new Response.Failure(ErrorCode.INVALID, reason + ": key=" + key));
         if (isLost(key) && isDamaged(key)) {
+            records.verifyLoss(key, () -> deleteIfLost(key, callback, onRefused), onRefused);
+        } else {
+            onRefused.accept(NOT_LOST_REASON);
+        }
+    }
+
+    private void deleteIfLost(Key key, Consumer<Response> callback, Consumer<String> onRefused) {
+        if (isClosed) {
+            callback.accept(Replies.NOT_LEADER);
+        } else if (isLost(key) && isDamaged(key)) {
             if (isMetadataDamaged(key)) {
                 replaceLostMetadata(key);
             }
-            submitter.accept(new Request.Write(key, new Update.Delete(), Condition.NONE), callback);
+            // The condition protects a write that precedes the delete in the document's queue.
+            var metadata = documents.getMetadata(key);
+            var condition = metadata.deleted() ? Condition.NONE : Condition.ofCas(metadata.cas());
+            submitter.accept(new Request.Write(key, new Update.Delete(), condition), callback);
         } else {
-            callback.accept(new Response.Failure(ErrorCode.INVALID, "the document is not lost: key=" + key));
+            onRefused.accept(NOT_LOST_REASON);
         }
     }
 
@@ -152,6 +170,7 @@ public final class DamageGuard implements DamageCheck {
 
     /** Answers the waiting clients at the end of the leadership. */
     public void close() {
+        isClosed = true;
         records.setOutcomeListener(_ -> {});
         for (long position : List.copyOf(waitersByPosition.keySet())) {
             releaseWaiters(position, (_, callback) -> callback.accept(Replies.NOT_LEADER));

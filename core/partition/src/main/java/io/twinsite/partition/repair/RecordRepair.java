@@ -14,7 +14,9 @@ import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.StoredDocument;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class RecordRepair implements LostDocuments.Loss {
     private final DocumentTable documents;
     private final long position;
     private final PendingLoads backlogLoads = new PendingLoads();
+    private final Map<Integer, Long> appliedIndexByLaggingNode = new HashMap<>();
     private @Nullable StoredDocument damaged;
     /** The first applied index at which {@link #damaged} was seen. */
     private long firstIndex;
@@ -50,6 +53,11 @@ public final class RecordRepair implements LostDocuments.Loss {
     private boolean wasMetadataOffered;
 
     private boolean hasPossibleCopy;
+    private boolean hasProgressed;
+
+    /** The end of the backlog when {@link #damaged} was first seen. No later mutation can hold its version. */
+    private long lastBacklogSequence;
+
     private long highestCopyTimestamp;
     private boolean hasStoredCopy;
     private long nextBacklogSequence;
@@ -97,6 +105,31 @@ public final class RecordRepair implements LostDocuments.Loss {
 
     public boolean isLost() {
         return isLost;
+    }
+
+    /** Notes the applied index of a replica of the same history, whose metadata is of no use until it has caught up. */
+    public void recordAppliedIndex(int nodeNumber, long appliedIndex) {
+        if (getVersion() == null
+                && appliedIndex < firstIndex
+                && appliedIndex > appliedIndexByLaggingNode.getOrDefault(nodeNumber, 0L)) {
+            appliedIndexByLaggingNode.put(nodeNumber, appliedIndex);
+            hasProgressed = true;
+        }
+    }
+
+    /**
+     * Returns whether the answers since the last call are no evidence of a loss: they concerned another record or part,
+     * or a replica that is catching up, or their copy waits for this replica to catch up.
+     */
+    public boolean pollProgress() {
+        boolean result = hasProgressed || earlyCopy != null;
+        hasProgressed = false;
+        return result;
+    }
+
+    /** Returns whether the other site may have yet to receive the damaged version from the backlog. */
+    boolean mayBacklogHoldCopy() {
+        return storage.getMutationLog().getFirstSequence() <= lastBacklogSequence;
     }
 
     /**
@@ -147,7 +180,8 @@ public final class RecordRepair implements LostDocuments.Loss {
         return hasPossibleCopy;
     }
 
-    boolean isLostAtSite() {
+    /** Returns whether the document is lost, and every other replica of this site answered the last round. */
+    public boolean isLostAtSite() {
         return isLostAtSite;
     }
 
@@ -220,7 +254,23 @@ public final class RecordRepair implements LostDocuments.Loss {
         if (current != null && (!isSameRecord || current.key() != null)) {
             key = current.key();
         }
+        Version previousVersion = getVersion();
+        boolean isFirstInspection = damaged == null;
         damaged = current;
+        if (current != null
+                && (!Objects.equals(previousVersion, getVersion()) || (previousVersion == null && !isSameRecord))) {
+            hasProgressed = !isFirstInspection;
+            lastBacklogSequence = storage.getMutationLog().getLastSequence();
+            clearLoss();
+        }
+    }
+
+    // No source has been asked for the record or part that is damaged now.
+    private void clearLoss() {
+        isLost = false;
+        isLostAtSite = false;
+        wasMetadataOffered = false;
+        records.removeLoss(position);
     }
 
     private void storeMetadata(StoredDocument target, MetadataCopy copy) {

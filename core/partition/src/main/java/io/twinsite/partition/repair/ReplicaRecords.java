@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class ReplicaRecords {
     private int unflushedCopyCount;
     private LongConsumer waitListener = _ -> {};
     private LongConsumer outcomeListener = _ -> {};
+    private LossVerifier lossVerifier = (_, _, onRefused) -> onRefused.accept("no other node can be asked for a copy");
 
     public ReplicaRecords(AppliedState state, ReplicatedLog log) {
         this.state = state;
@@ -41,6 +43,20 @@ public final class ReplicaRecords {
     /** {@code listener} receives each position for whose repair a request starts to wait. */
     public void setWaitListener(LongConsumer listener) {
         waitListener = listener;
+    }
+
+    public void setLossVerifier(LossVerifier verifier) {
+        lossVerifier = verifier;
+    }
+
+    /** See {@link LossVerifier#verifyLoss}. Also refuses while this replica's backlog may hold the document. */
+    void verifyLoss(Key key, Runnable onConfirmed, Consumer<String> onRefused) {
+        RecordRepair repair = repairByPosition.get(ScanOrder.getPosition(key));
+        if (repair != null && repair.mayBacklogHoldCopy()) {
+            onRefused.accept("the backlog for the other site may hold an intact copy; retry once it has drained");
+        } else {
+            lossVerifier.verifyLoss(key, onConfirmed, onRefused);
+        }
     }
 
     ShardStorage getShardStorage() {
@@ -59,6 +75,11 @@ public final class ReplicaRecords {
     /** See {@link DocumentTable#pollDamagedPosition}. */
     public OptionalLong pollDamagedPosition() {
         return documents.pollDamagedPosition();
+    }
+
+    /** See {@link DocumentTable#countDamagedPositions}. */
+    public int countDamagedPositions() {
+        return documents.countDamagedPositions();
     }
 
     /** Returns the repair of {@code position}, which the caller must continue until it ends. */
@@ -128,7 +149,7 @@ public final class ReplicaRecords {
         state.getStorage().requestFlush(() -> unflushedCopyCount--);
     }
 
-    boolean hasDamage(long position) {
+    public boolean hasDamage(long position) {
         return documents.inspectPosition(position).stream().anyMatch(StoredDocument::isDamaged);
     }
 
@@ -146,8 +167,12 @@ public final class ReplicaRecords {
 
     void onRepairEnded(long position) {
         repairByPosition.remove(position);
-        state.getLostDocuments().removeLoss(position);
+        removeLoss(position);
         outcomeListener.accept(position);
+    }
+
+    void removeLoss(long position) {
+        state.getLostDocuments().removeLoss(position);
     }
 
     void onDocumentLost(long position, RecordRepair repair) {

@@ -1,5 +1,6 @@
 package io.twinsite.shard.peer;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,11 @@ public final class PeerShards {
     /** Sends {@code frame} to the owner of {@code partition}. If {@code target} has just restarted, it may reach another shard. */
     public void sendToPartition(NodeId target, int partition, FrameKind kind, byte[] frame) {
         transport.sendFrame(target, getShardIndex(target, partition), kind, frame, frame.length);
+    }
+
+    /** Returns false for a connected node of a release before 0.2.0, which ignores requests for copies and snapshots. */
+    public boolean answersRepairRequests(NodeId node, int partition) {
+        return transport.getPeerVersion(node, getShardIndex(node, partition)) >= ClusterVersion.V2;
     }
 
     public int getShardIndex(NodeId node, int partition) {

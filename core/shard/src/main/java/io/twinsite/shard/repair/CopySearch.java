@@ -14,7 +14,9 @@ final class CopySearch {
     private static final Duration REPLY_TIMEOUT = Duration.ofMillis(300);
     private static final Duration MIN_PAUSE = Duration.ofMillis(10);
     private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
-    /** A document counts as lost once a round ends this long after the first began. */
+    /** A document counts as lost once this many rounds, over this time, have ended without progress. */
+    private static final int MIN_ROUNDS_BEFORE_LOSS = 3;
+
     private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(3);
 
     final int partition;
@@ -23,12 +25,16 @@ final class CopySearch {
     /** When the reply or the next round is due. */
     long dueNanos;
 
+    /** Rounds that are due before this time start regardless of the other searches. */
+    long urgentUntilNanos = Long.MIN_VALUE;
+
     private final ArrayDeque<NodeId> remainingSources = new ArrayDeque<>();
     private final Set<NodeId> silentNodes = new LinkedHashSet<>();
     private @Nullable NodeId awaitedSource;
     private boolean isRoundRunning;
     private long pauseNanos;
     private long startNanos;
+    private int failedRoundCount;
 
     CopySearch(int partition, long position, RecordRepair repair) {
         this.partition = partition;
@@ -49,6 +55,7 @@ final class CopySearch {
             startNanos = nowNanos;
         }
         isRoundRunning = true;
+        awaitedSource = null;
         silentNodes.retainAll(sources);
         remainingSources.clear();
         remainingSources.addAll(sources);
@@ -73,10 +80,20 @@ final class CopySearch {
         awaitedSource = remainingSources.poll();
         if (awaitedSource == null) {
             isRoundRunning = false;
+            failedRoundCount++;
+            if (repair.pollProgress()) {
+                failedRoundCount = 0;
+                startNanos = nowNanos;
+                pauseNanos = Math.min(pauseNanos, REPLY_TIMEOUT.toNanos());
+            }
             pauseNanos = Math.clamp(2 * pauseNanos, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos());
         }
         dueNanos = nowNanos + (awaitedSource == null ? pauseNanos : REPLY_TIMEOUT.toNanos());
         return awaitedSource;
+    }
+
+    boolean isExhausted(long nowNanos) {
+        return isOverdue(nowNanos) && failedRoundCount >= MIN_ROUNDS_BEFORE_LOSS;
     }
 
     boolean isOverdue(long nowNanos) {

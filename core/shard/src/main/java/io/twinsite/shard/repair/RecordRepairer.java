@@ -1,10 +1,12 @@
 package io.twinsite.shard.repair;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
+import io.twinsite.partition.repair.MetadataCopy;
 import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
@@ -17,13 +19,16 @@ import io.twinsite.shard.repair.RepairMessage.MetadataReply;
 import io.twinsite.shard.repair.RepairMessage.MetadataRequest;
 import io.twinsite.shard.repair.RepairMessage.Payload;
 import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +46,7 @@ public final class RecordRepairer {
     private static final int MAX_SEARCH_COUNT = 10_000;
 
     private static final long LOAD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long URGENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int POLLS_PER_TICK = 16;
     private static final int MAX_LISTED_DOCUMENTS = 100;
 
@@ -49,9 +55,17 @@ public final class RecordRepairer {
     private final NodeClock clock;
     private final PeerShards peerShards;
     private final MultiRaft raft;
+    private final ShardStorage storage;
+    private final LossChecks lossChecks;
     private final TreeMap<Integer, ReplicaRecords> recordsByPartition = new TreeMap<>();
     private final Map<RecordId, CopySearch> searches = new LinkedHashMap<>();
-    private final List<CopySearch> runningSearches = new ArrayList<>();
+
+    /** The searches within a round, and the urgent ones between two rounds. */
+    private final Set<CopySearch> runningSearches = new LinkedHashSet<>();
+
+    /** The exhausted searches that could not ask a replica, because its release supplies no copies. */
+    private final Set<CopySearch> searchesAwaitingRebuild = new LinkedHashSet<>();
+
     private final TreeSet<CopySearch> pausedSearches =
             new TreeSet<>(Comparator.<CopySearch>comparingLong(search -> search.dueNanos)
                     .thenComparingInt(search -> search.partition)
@@ -66,27 +80,48 @@ public final class RecordRepairer {
     private record RecordId(int partition, long position) {}
 
     public RecordRepairer(
-            NodeId self, NodeClock clock, LeaderDirectory leaders, PeerShards peerShards, MultiRaft raft) {
+            NodeId self,
+            NodeClock clock,
+            LeaderDirectory leaders,
+            PeerShards peerShards,
+            MultiRaft raft,
+            ShardStorage storage) {
         this.self = self;
         this.leaders = leaders;
         this.clock = clock;
         this.peerShards = peerShards;
         this.raft = raft;
+        this.storage = storage;
+        this.lossChecks = new LossChecks(clock, this::sendMessage);
     }
 
     public void addReplica(int partition, ReplicaRecords records) {
         recordsByPartition.put(partition, records);
         records.setWaitListener(position -> urgentRecords.add(new RecordId(partition, position)));
+        records.setLossVerifier((key, onConfirmed, onRefused) -> {
+            if (leaders.getLeader(self.site().getPeer(), partition) == LeaderDirectory.NO_LEADER) {
+                onRefused.accept("the other site has no known leader, and may hold an intact copy");
+            } else {
+                lossChecks.startCheck(partition, key, listSources(partition), onConfirmed, onRefused);
+            }
+        });
+    }
+
+    /** Returns whether a damaged record needs a snapshot from a node of an earlier release, which must lead for that. */
+    public boolean isAwaitingRebuild() {
+        return !searchesAwaitingRebuild.isEmpty();
     }
 
     public RepairStatus getStatus() {
         var lost = searches.values().stream()
                 .filter(search -> search.repair.isLost())
                 .toList();
+        // Damage moves from the segments to the partitions' queues on another thread, so it is counted in that order.
         return new RepairStatus(
-                searches.size()
+                storage.estimateUnreportedDamageCount()
+                        + searches.size()
                         + recordsByPartition.values().stream()
-                                .mapToInt(ReplicaRecords::getUnflushedCopyCount)
+                                .mapToInt(records -> records.countDamagedPositions() + records.getUnflushedCopyCount())
                                 .sum(),
                 repairedRecordCount,
                 lost.size(),
@@ -99,6 +134,7 @@ public final class RecordRepairer {
 
     public void tick() {
         pollDamage();
+        lossChecks.tick();
         if (!runningSearches.isEmpty()) {
             long nowNanos = clock.getMonotonicNanos();
             runningSearches.stream()
@@ -113,13 +149,14 @@ public final class RecordRepairer {
         if (urgentRecords.isEmpty() && pausedSearches.isEmpty()) {
             return;
         }
+        long nowNanos = clock.getMonotonicNanos();
         while (!urgentRecords.isEmpty()) {
             CopySearch search = addSearch(urgentRecords.removeLast());
-            if (pausedSearches.remove(search)) {
+            search.urgentUntilNanos = nowNanos + URGENCY_NANOS;
+            if ((!search.repair.isLost() || search.dueNanos <= nowNanos) && pausedSearches.remove(search)) {
                 continueSearch(search);
             }
         }
-        long nowNanos = clock.getMonotonicNanos();
         while (runningSearches.size() < MAX_RUNNING_ROUNDS
                 && !pausedSearches.isEmpty()
                 && pausedSearches.first().dueNanos <= nowNanos) {
@@ -136,33 +173,42 @@ public final class RecordRepairer {
         if (records == null) {
             return;
         }
+        lossChecks.receiveMessage(sender, message);
         switch (message.payload()) {
-            case MetadataRequest _ ->
-                sendReply(
-                        sender,
-                        message,
-                        new MetadataReply(
-                                getGroupStatus(message.partition()).historyId(),
-                                records.readMetadataCopy(message.position())));
-            case ContentRequest(Key key, Version version) ->
-                sendReply(
-                        sender,
-                        message,
-                        new ContentReply(key, version, records.readContentCopy(key, version, !isSameSite)));
+            case MetadataRequest _ -> {
+                MetadataCopy copy = records.readMetadataCopy(message.position());
+                if (isSameSite || !copy.metadataByKey().isEmpty() || confirmAbsenceAtSite(records, message)) {
+                    sendReply(
+                            sender,
+                            message,
+                            new MetadataReply(
+                                    getGroupStatus(message.partition()).historyId(), copy));
+                }
+            }
+            case ContentRequest(Key key, Version version) -> {
+                Content content = records.readContentCopy(key, version, !isSameSite);
+                if (isSameSite || content != null || confirmAbsenceAtSite(records, message)) {
+                    sendReply(sender, message, new ContentReply(key, version, content));
+                }
+            }
             case MetadataReply reply
             when search != null -> {
-                search.repair.offerMetadata(
-                        reply.copy(),
-                        isSameSite
-                                && reply.historyId()
-                                        == getGroupStatus(search.partition).historyId());
+                boolean isSameHistory = isSameSite
+                        && reply.historyId() == getGroupStatus(search.partition).historyId();
+                search.repair.offerMetadata(reply.copy(), isSameHistory);
+                if (isSameHistory) {
+                    search.repair.recordAppliedIndex(
+                            sender.number(), reply.copy().appliedIndex());
+                }
                 handleReply(search, sender);
             }
             case ContentReply reply
             when search != null -> {
                 // A restored site can issue a version again, so its own replicas get time to answer first.
                 if (reply.content() != null
-                        && (isSameSite || haveAllReplicasAnswered(search) || search.repair.isLost())) {
+                        && (isSameSite
+                                || haveAllReplicasAnswered(search)
+                                || search.isOverdue(clock.getMonotonicNanos()))) {
                     search.repair.offerContent(reply.key(), reply.version(), reply.content());
                     lastSupplier = sender;
                 }
@@ -170,6 +216,19 @@ public final class RecordRepairer {
             }
             case MetadataReply _, ContentReply _ -> {}
         }
+    }
+
+    /**
+     * Returns whether this replica may tell the other site, which asks no other, that it has no copy. If its own record
+     * is damaged, it first searches the other replicas, and the other site repeats its request.
+     */
+    private boolean confirmAbsenceAtSite(ReplicaRecords records, RepairMessage request) {
+        if (!records.hasDamage(request.position())) {
+            return true;
+        }
+        var id = new RecordId(request.partition(), request.position());
+        CopySearch search = searches.size() < MAX_SEARCH_COUNT ? addSearch(id) : searches.get(id);
+        return search != null && search.repair.isLostAtSite();
     }
 
     private void pollDamage() {
@@ -215,8 +274,9 @@ public final class RecordRepairer {
     }
 
     private void continueSearch(CopySearch search) {
+        boolean lackedMetadata = search.repair.getVersion() == null;
         if (refreshDamage(search)) {
-            if (!search.isRoundRunning()) {
+            if (!search.isRoundRunning() || (lackedMetadata && search.repair.getVersion() != null)) {
                 startRound(search);
             }
             askNextSource(search);
@@ -229,15 +289,14 @@ public final class RecordRepairer {
             searches.remove(new RecordId(search.partition, search.position));
             runningSearches.remove(search);
             pausedSearches.remove(search);
+            searchesAwaitingRebuild.remove(search);
             repairedRecordCount += search.repair.hasStoredCopy() ? 1 : 0;
         }
         return isDamaged;
     }
 
     private void startRound(CopySearch search) {
-        if (!search.isRoundRunning()) {
-            runningSearches.add(search);
-        }
+        runningSearches.add(search);
         search.startRound(listSources(search.partition), clock.getMonotonicNanos());
     }
 
@@ -251,11 +310,37 @@ public final class RecordRepairer {
             sendMessage(source, new RepairMessage(search.partition, search.position, request));
             return;
         }
-        runningSearches.remove(search);
-        pausedSearches.add(search);
-        if (!search.isOverdue(nowNanos)) {
-            return;
+        searchesAwaitingRebuild.remove(search);
+        boolean isExhausted = search.isExhausted(nowNanos);
+        if (isExhausted || search.dueNanos >= search.urgentUntilNanos) {
+            runningSearches.remove(search);
+            pausedSearches.add(search);
         }
+        if (isExhausted && !tryRequestRebuild(search)) {
+            reportLoss(search, nowNanos);
+        }
+    }
+
+    /** Returns false unless a replica that is reachable, and probably intact, could not be asked for its copy. */
+    private boolean tryRequestRebuild(CopySearch search) {
+        GroupStatus group = getGroupStatus(search.partition);
+        List<Integer> unaskedMembers = group.membership().getMembers().stream()
+                .filter(member -> !peerShards.answersRepairRequests(new NodeId(self.site(), member), search.partition))
+                .toList();
+        if (unaskedMembers.isEmpty()) {
+            return false;
+        }
+        searchesAwaitingRebuild.add(search);
+        if (unaskedMembers.contains(group.leaderId()) && raft.hasStableState(search.partition)) {
+            raft.reportDamage(
+                    search.partition,
+                    "a document record is damaged, and the leader's release supplies no copies: position="
+                            + search.position);
+        }
+        return true;
+    }
+
+    private void reportLoss(CopySearch search, long nowNanos) {
         if (haveAllReplicasAnswered(search) && search.repair.tryDropLostAttributes()) {
             LOGGER.warn(
                     "no replica has an intact copy of a document's local attributes, so they are dropped: partition={}, key={}",

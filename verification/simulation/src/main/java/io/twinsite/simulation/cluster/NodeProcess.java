@@ -9,6 +9,8 @@ import io.twinsite.shard.Shard;
 import io.twinsite.shard.ShardEnvironment;
 import io.twinsite.shard.health.HealthStatus;
 import io.twinsite.shard.health.SyncMeter;
+import io.twinsite.shard.peer.FrameKind;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.ReplicaReport;
@@ -214,8 +216,23 @@ public final class NodeProcess {
     }
 
     private Shard openShard(int shardIndex, NodeClock clock) {
-        ShardTransport transport = (target, targetIndex, kind, buffer, length) -> cluster.sendFrame(
-                node, new ShardId(shardIndex, shardCount), target, targetIndex, kind, Arrays.copyOf(buffer, length));
+        var transport = new ShardTransport() {
+            @Override
+            public void sendFrame(NodeId target, int targetIndex, FrameKind kind, byte[] buffer, int length) {
+                cluster.sendFrame(
+                        node,
+                        new ShardId(shardIndex, shardCount),
+                        target,
+                        targetIndex,
+                        kind,
+                        Arrays.copyOf(buffer, length));
+            }
+
+            @Override
+            public int getPeerVersion(NodeId target, int targetIndex) {
+                return cluster.isFirstVersionNode(target) ? ClusterVersion.V1 : ClusterVersion.LATEST;
+            }
+        };
         var environment = new ShardEnvironment(
                 clock,
                 scheduler.getRandom().split(),

@@ -20,9 +20,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -39,6 +41,8 @@ public final class SimulatedCluster {
     // Weak keys release the engines of ended processes. The map is never iterated, so runs stay deterministic.
     private final WeakHashMap<Partition, Long> observedIndexes = new WeakHashMap<>();
     private Consumer<Replica> applyListener = _ -> {};
+    private BiPredicate<NodeId, FrameKind> isFrameDropped = (_, _) -> false;
+    private Set<NodeId> firstVersionNodes = Set.of();
     private int cpuSlowdownFactor;
     private boolean hasCoordinators;
     private Duration replacementDelay = Duration.ZERO;
@@ -175,8 +179,27 @@ public final class SimulatedCluster {
     }
 
     // A delayed frame reaches whichever process runs when it arrives, also a later boot.
+    /** Drops the frames whose target and kind pass {@code isDropped}. */
+    public void setFrameFilter(BiPredicate<NodeId, FrameKind> isDropped) {
+        isFrameDropped = isDropped;
+    }
+
+    /** Makes {@code nodeIds} appear to support only cluster version 1, and exchange no record copies. */
+    public void setFirstVersionNodes(Set<NodeId> nodeIds) {
+        firstVersionNodes = nodeIds;
+    }
+
+    boolean isFirstVersionNode(NodeId nodeId) {
+        return firstVersionNodes.contains(nodeId);
+    }
+
     void sendFrame(
             SimulatedNode sender, ShardId senderShard, NodeId target, int shardIndex, FrameKind kind, byte[] frame) {
+        if (isFrameDropped.test(target, kind)
+                || (kind == FrameKind.RECORD_REPAIR
+                        && (isFirstVersionNode(target) || isFirstVersionNode(sender.getId())))) {
+            return;
+        }
         scheduler.traceOutput(Arrays.hashCode(frame));
         sendToProcess(sender, getNode(target), process -> {
             if (shardIndex < process.getShardCount()) {

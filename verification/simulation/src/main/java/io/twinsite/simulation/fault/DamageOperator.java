@@ -2,6 +2,10 @@ package io.twinsite.simulation.fault;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.RecoveryEpochs;
 import io.twinsite.shard.placement.PlacementOrder;
@@ -56,6 +60,12 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
         cluster.executeOrder(site, order);
     }
 
+    /** Replaces lost metadata, which the other site's copy cannot repair. */
+    private static void deleteDocument(Replica leader, Key key) {
+        var delete = new Request.Write(key, new Update.Delete(), Condition.NONE);
+        leader.process().deliverInput(leader.group().partition(), shard -> shard.submitRequest(delete, _ -> {}));
+    }
+
     private static boolean isBlockedBy(Replica replica, BlockedCause cause) {
         return replica.getRaftStatus().blockedCause() == cause;
     }
@@ -73,7 +83,14 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                     && lost.silentNodes().isEmpty()) {
                 cluster.getScheduler().addCoverage("recovery.accepted_losses", 1);
                 leader.process()
-                        .deliverInput(lost.partition(), _ -> leader.partition().acceptLoss(key, _ -> {}));
+                        .deliverInput(
+                                lost.partition(),
+                                _ -> leader.partition().acceptLoss(key, response -> {
+                                    if (response instanceof Response.Failure failure
+                                            && failure.message().contains("holds an intact copy")) {
+                                        deleteDocument(leader, key);
+                                    }
+                                }));
             }
         }
     }
