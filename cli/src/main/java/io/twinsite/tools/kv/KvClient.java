@@ -43,7 +43,8 @@ public final class KvClient implements AutoCloseable {
     private KvClient(EventLoop eventLoop, KvRouter router) {
         this.eventLoop = eventLoop;
         this.router = router;
-        this.timer = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+        this.timer =
+                eventLoop.scheduleWithFixedDelay(this::runTickAndReportFailure, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
     }
 
     /** Returns daemon event loops for {@link #connect}. The caller shuts them down after closing the clients. */
@@ -113,6 +114,15 @@ public final class KvClient implements AutoCloseable {
             router.getConnections().forEach(connection -> connection.close("closed by the client"));
             retryCalls(System.nanoTime());
         });
+    }
+
+    // An exception would cancel the periodic task, and with it every later timeout and retry.
+    private void runTickAndReportFailure() {
+        try {
+            runTick();
+        } catch (RuntimeException e) {
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+        }
     }
 
     private void runTick() {

@@ -2,6 +2,7 @@ package io.twinsite.distribution.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.channel.EventLoopGroup;
@@ -9,22 +10,28 @@ import io.twinsite.distribution.fixture.CommandResult;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.files.Directories;
+import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.protocol.kv.PathSpec;
+import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.backup.BackupSummary;
+import io.twinsite.tools.backup.OtherSiteGuard;
 import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.kv.KvRequest;
+import io.twinsite.tools.load.ContentClient;
+import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.local.LocalCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -35,6 +42,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +61,30 @@ class BackupIT {
 
     /** A document as a client reads it; {@code attributes} is the text of its metadata from that field on. */
     private record DocumentState(ByteBuffer body, String flags, String attributes) {}
+
+    @Test
+    void restoreNamesConcurrentWriteThatLostToIt() {
+        OtherSiteGuard guard = restoreDuringWriteAtWest("named");
+
+        assertThatThrownBy(guard::checkWrites).hasMessageContaining("write_count=1, first_ids=[bmFtZWQ.west.");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "body after a concurrent restore")
+    void restoreSkipsConcurrentWriteAtOtherSite() {
+        restoreDuringWriteAtWest("concurrent");
+
+        assertThat(CLUSTER.getDocument("west", "concurrent"))
+                .as("body after a concurrent restore")
+                .isEqualTo("scanned");
+    }
+
+    // A backup counts the conflict records of earlier tests too.
+    @AfterEach
+    void purgeConflicts() {
+        CLUSTER.runTwinsite("conflicts", "purge", "--site=east", "--until=" + Instant.now(), "--yes")
+                .assertSuccess();
+    }
 
     @Test
     void restoreNeverReplacesWriteThatHasNotArrived() {
@@ -155,6 +187,21 @@ class BackupIT {
         keys.forEach(key -> putAttribute(key, "stale", "1"));
         runBackup("restore", "--yes").assertSuccess();
         assertThat(readDocuments("east", keys)).isEqualTo(expectedStates);
+    }
+
+    private static OtherSiteGuard restoreDuringWriteAtWest(String key) {
+        try (var client = new ContentClient(CLUSTER.getClusterFile(), "east")) {
+            var guard = new OtherSiteGuard(CLUSTER.getClient("east"), "east", write -> {
+                CLUSTER.getLink().cutLink();
+                CLUSTER.putDocument("west", key, "scanned");
+                return client.sendWrite(write);
+            });
+            guard.sendWrite(new ContentWrite(Key.of(key), Content.ofRaw(0, new byte[1]), ContentWrite.Mode.INSERT))
+                    .join();
+            CLUSTER.getLink().healLink();
+            CLUSTER.assertSitesIdentical();
+            return guard;
+        }
     }
 
     private BackupSummary createBackup() {

@@ -21,6 +21,10 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -285,6 +289,33 @@ class ConflictApiIT {
         assertThat(listConflicts(east, Map.of("key", "slow-link", "scope", "all"))
                         .size())
                 .isOne();
+    }
+
+    @Test
+    void concurrentReadersOfLargeRecordStopNoNode() {
+        createConflicts(CLUSTER, List.of("popular"), "l".repeat(10 << 20), "w".repeat(10 << 20));
+        var cluster = CLUSTER.getClusterFile();
+        URI node = cluster.getNode(NodeName.parse("west-1")).httpUrl();
+        String credentials =
+                Base64.getEncoder().encodeToString((cluster.username() + ":" + cluster.password()).getBytes(UTF_8));
+        String id = listConflicts(west, Map.of("key", "popular")).getFirst().id();
+        var request = HttpRequest.newBuilder(node.resolve(ApiPaths.CONFLICTS + "/" + id))
+                .header("Authorization", "Basic " + credentials)
+                .build();
+
+        try (var client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            var responses = Stream.generate(() -> client.sendAsync(request, BodyHandlers.discarding()))
+                    .limit(32)
+                    .toList();
+
+            assertThat(responses)
+                    .map(response -> response.join().statusCode())
+                    .contains(200)
+                    .isSubsetOf(200, 503);
+        }
+        assertThat(List.of("west-1", "west-2", "west-3"))
+                .allMatch(name -> CLUSTER.getNode(name).isRunning());
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.conflict.ConflictQuery;
 import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -70,13 +71,20 @@ final class ConflictRoutes {
     }
 
     private ApiResponse listConflicts(ApiRequest request) {
+        try (var reservation = conflictLog.openReservation()) {
+            return listConflicts(request, reservation);
+        }
+    }
+
+    private ApiResponse listConflicts(ApiRequest request, Reservation reservation) {
         Parameters parameters = request.parameters();
         ConflictQuery query = parseQuery(parameters, this::readRunningMillis, "all", "site");
         Optional<ConflictCursor> cursor = parameters.findValue("cursor", ConflictCursor::parse);
         ConflictLog.Page page = conflictLog.readPage(
                 query,
                 cursor.map(ConflictCursor::position).orElse(null),
-                parameters.getPositiveInt("limit", ConflictPage.DEFAULT_LIMIT, ConflictPage.MAX_LIMIT));
+                parameters.getPositiveInt("limit", ConflictPage.DEFAULT_LIMIT, ConflictPage.MAX_LIMIT),
+                reservation);
         List<String> unreachableNotes = query.describeUnreachablePartitions();
         if (query.getSites().size() == 1 && !unreachableNotes.isEmpty()) {
             throw new ApiException(
@@ -98,7 +106,9 @@ final class ConflictRoutes {
 
     private ApiResponse getConflict(ApiRequest request) {
         ConflictId id = request.parameters().getValue("id", ConflictId::parse);
-        return ApiResponse.ofJson(JsonViews.toConflictJson(conflictLog.getConflict(localSite, id)));
+        try (var reservation = conflictLog.openReservation()) {
+            return ApiResponse.ofJson(JsonViews.toConflictJson(conflictLog.getConflict(localSite, id, reservation)));
+        }
     }
 
     private ApiResponse exportConflicts(ApiRequest request) {

@@ -14,6 +14,7 @@ import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.conflict.ConflictQuery;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.gateway.LeaderRouter;
+import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -44,6 +45,12 @@ final class ExplainRoutes {
     }
 
     private ApiResponse explainKey(ApiRequest request) {
+        try (var reservation = conflictLog.openReservation()) {
+            return explainKey(request, reservation);
+        }
+    }
+
+    private ApiResponse explainKey(ApiRequest request, Reservation reservation) {
         Key key = request.parameters().getKey();
         var notes = new ArrayList<String>();
         var views = new EnumMap<Site, SiteView>(Site.class);
@@ -55,7 +62,7 @@ final class ExplainRoutes {
             }
         }
         var query = new ConflictQuery(ConflictFilter.ofKey(key), List.copyOf(views.keySet()));
-        ConflictLog.Page page = conflictLog.readPage(query, null, MAX_SCANNED_CONFLICTS);
+        ConflictLog.Page page = conflictLog.readPage(query, null, MAX_SCANNED_CONFLICTS, reservation);
         notes.addAll(query.getNotes());
         if (page.nextCursor() != null) {
             notes.add("newer conflict records than those shown may exist; list the key's conflicts to see all");

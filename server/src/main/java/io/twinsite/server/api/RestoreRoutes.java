@@ -21,6 +21,7 @@ import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.gateway.DocumentGateway;
+import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -61,8 +62,14 @@ final class RestoreRoutes {
     }
 
     private ApiResponse restoreLoser(ApiRequest request) {
+        try (var reservation = conflictLog.openReservation()) {
+            return restoreLoser(request, reservation);
+        }
+    }
+
+    private ApiResponse restoreLoser(ApiRequest request, Reservation reservation) {
         ConflictId id = request.parameters().getValue("id", ConflictId::parse);
-        ConflictRecord conflict = conflictLog.getConflict(localSite, id);
+        ConflictRecord conflict = conflictLog.getConflict(localSite, id, reservation);
         if (!conflict.loserDeleted() && conflict.bodyState() != ConflictRecord.BodyState.PRESENT) {
             throw new ApiException(
                     ProblemCode.INVALID_STATE,

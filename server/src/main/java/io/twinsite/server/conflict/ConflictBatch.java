@@ -10,6 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param nextCursor the position through which {@code entries} is complete, or null if no record follows
  */
 record ConflictBatch(List<Entry> entries, byte @Nullable [] nextCursor) {
+    int countContentBytes() {
+        return entries.stream().mapToInt(Entry::contentBytes).sum();
+    }
+
+    /** Returns the size of the contents that are not omitted. */
+    int countInlineBytes() {
+        return entries.stream()
+                .mapToInt(entry -> entry.conflict().getContentBytes())
+                .sum();
+    }
+
     /**
      * One record.
      *

@@ -6,6 +6,7 @@ import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
+import io.twinsite.server.conflict.NodeConflicts.FindQuery;
 import io.twinsite.server.conflict.NodeConflicts.FindResult;
 import io.twinsite.server.conflict.NodeConflicts.ListQuery;
 import io.twinsite.server.conflict.NodeConflicts.ListResult;
@@ -20,6 +21,8 @@ import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.gateway.ReadBudget;
+import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
 import java.time.Duration;
@@ -46,11 +49,17 @@ public final class ConflictLog {
     private static final int MAX_CONCURRENT_BODY_READS = 64;
     private static final int SCAN_PAGE_RECORD_COUNT = 256;
     private static final int SCAN_THREADS_PER_SITE = 32;
+    private static final int MAX_UNRESERVED_BYTES = 16 << 10;
+    // An export cannot resume, and keeps its client waiting with padding.
+    private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofMinutes(10);
 
     private final LeaderRouter router;
+    // Exceeds the largest batch: its byte limit plus one record's two bodies.
+    private final ReadBudget contentBudget = ReadBudget.createHeapShare("conflict records", 64 << 20);
+    private final ReadBudget scanBudget = ReadBudget.createHeapShare("conflict exports", 48 << 20);
     private final Semaphore mergePermits = new Semaphore(MAX_CONCURRENT_MERGES, true);
     private final Procedure<ListQuery, ListResult> listProcedure;
-    private final Procedure<ConflictId, FindResult> findProcedure;
+    private final Procedure<FindQuery, FindResult> findProcedure;
     private final Procedure<PurgeQuery, PurgeCount> purgeProcedure;
     private final Procedure<Selection, PurgeHistory> purgeHistoryProcedure;
 
@@ -63,25 +72,38 @@ public final class ConflictLog {
         listProcedure =
                 new Procedure<>(services, "conflict.list", ListQuery.class, ListResult.class, local::listConflicts);
         findProcedure =
-                new Procedure<>(services, "conflict.find", ConflictId.class, FindResult.class, local::findConflict);
+                new Procedure<>(services, "conflict.find", FindQuery.class, FindResult.class, local::findConflict);
         purgeProcedure =
                 new Procedure<>(services, "conflict.purge", PurgeQuery.class, PurgeCount.class, local::purgeConflicts);
         purgeHistoryProcedure = new Procedure<>(
                 services, "conflict.list_purges", Selection.class, PurgeHistory.class, local::listPurgedRanges);
     }
 
-    public Page readPage(ConflictQuery query, byte @Nullable [] cursor, int limit) {
+    /** Returns a reservation for the records of one read. The caller closes it once it has encoded them. */
+    public Reservation openReservation() {
+        return contentBudget.openReservation(ReadBudget.DEFAULT_TIMEOUT);
+    }
+
+    public Page readPage(ConflictQuery query, byte @Nullable [] cursor, int limit, Reservation reservation) {
+        ConflictBatch batch;
         mergePermits.acquireUninterruptibly();
         try {
             List<Integer> partitions = selectPartitions(query.getFilter());
             var runs = Blocking.mapConcurrently(
                     query.getSites(), site -> readRuns(query, site, partitions, cursor, limit));
-            var batch = ConflictMerger.mergeRuns(
+            batch = ConflictMerger.mergeRuns(
                     runs.stream().flatMap(List::stream).toList(), limit, Deadline.fromNow(MERGE_TIMEOUT));
-            return new Page(loadOmittedBodies(batch.entries()), batch.nextCursor());
+            if (batch.countInlineBytes() > MAX_UNRESERVED_BYTES) {
+                // The merge permit covers these contents until the reservation does.
+                reservation.growTo(batch.countContentBytes());
+            }
         } finally {
             mergePermits.release();
         }
+        if (batch.countContentBytes() > MAX_UNRESERVED_BYTES) {
+            reservation.growTo(batch.countContentBytes());
+        }
+        return new Page(loadOmittedBodies(batch.entries()), batch.nextCursor());
     }
 
     /**
@@ -90,9 +112,7 @@ public final class ConflictLog {
      */
     public void scanConflicts(ConflictQuery query, Consumer<List<ConflictRecord>> consumer) {
         // One merged page completes a small result in one round trip, and finds the unreachable partitions.
-        Page firstPage = readPage(query, null, SCAN_PAGE_RECORD_COUNT);
-        consumer.accept(firstPage.conflicts());
-        byte[] cursor = firstPage.nextCursor();
+        byte[] cursor = scanFirstPage(query, consumer);
         if (cursor != null) {
             Blocking.runConcurrently(
                     query.getSites(),
@@ -105,16 +125,20 @@ public final class ConflictLog {
     }
 
     /** Returns the record from {@code firstSite}'s log, or else from its peer's. */
-    public ConflictRecord getConflict(Site firstSite, ConflictId id) {
-        return findConflict(firstSite, id)
-                .or(() -> findConflict(firstSite.getPeer(), id))
+    public ConflictRecord getConflict(Site firstSite, ConflictId id, Reservation reservation) {
+        return findConflict(firstSite, id, reservation)
+                .or(() -> findConflict(firstSite.getPeer(), id, reservation))
                 .orElseThrow(() ->
                         new ApiException(ProblemCode.NOT_FOUND, "neither site holds the conflict record: id=" + id));
     }
 
-    public Optional<ConflictRecord> findConflict(Site site, ConflictId id) {
-        return Optional.ofNullable(router.callLeader(site, id.key(), findProcedure, id, selectPolicy(site))
-                .conflict());
+    public Optional<ConflictRecord> findConflict(Site site, ConflictId id, Reservation reservation) {
+        FindResult result = fetchRecord(site, id, MAX_UNRESERVED_BYTES);
+        while (result.omittedBytes() > 0) {
+            reservation.growTo(result.omittedBytes());
+            result = fetchRecord(site, id, result.omittedBytes());
+        }
+        return Optional.ofNullable(result.conflict());
     }
 
     /** Removes the matching records, except those younger than {@code minAge} and those whose body is in transit. */
@@ -144,6 +168,23 @@ public final class ConflictLog {
                 .flatMap(history -> history.ranges().stream()));
     }
 
+    private FindResult fetchRecord(Site site, ConflictId id, int maxContentBytes) {
+        return router.callLeader(
+                site,
+                id.key(),
+                findProcedure,
+                new FindQuery(id.key(), id.loserVersion(), maxContentBytes),
+                selectPolicy(site));
+    }
+
+    private byte @Nullable [] scanFirstPage(ConflictQuery query, Consumer<List<ConflictRecord>> consumer) {
+        try (var reservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+            Page page = readPage(query, null, SCAN_PAGE_RECORD_COUNT, reservation);
+            consumer.accept(page.conflicts());
+            return page.nextCursor();
+        }
+    }
+
     private void scanPartition(
             ConflictQuery query,
             Site site,
@@ -151,22 +192,20 @@ public final class ConflictLog {
             byte[] firstCursor,
             Consumer<List<ConflictRecord>> consumer) {
         for (byte[] cursor = firstCursor; cursor != null; ) {
-            List<ListResult> results =
-                    readBatches(query, site, List.of(partition), cursor, _ -> SCAN_PAGE_RECORD_COUNT);
-            if (results.isEmpty()) {
-                return;
-            }
-            ConflictBatch batch = results.getFirst().batch();
-            int contentBytes = batch.entries().stream()
-                    .mapToInt(ConflictBatch.Entry::contentBytes)
-                    .sum();
-            query.getBodyPermits().acquireUninterruptibly(contentBytes);
-            try {
+            try (var inlineReservation = scanBudget.openReservation(SCAN_MEMORY_TIMEOUT);
+                    var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+                inlineReservation.growTo(InlineBudget.computeMaxBytes(SCAN_PAGE_RECORD_COUNT));
+                List<ListResult> results =
+                        readBatches(query, site, List.of(partition), cursor, _ -> SCAN_PAGE_RECORD_COUNT);
+                if (results.isEmpty()) {
+                    return;
+                }
+                ConflictBatch batch = results.getFirst().batch();
+                inlineReservation.shrinkTo(batch.countInlineBytes());
+                contentReservation.growTo(batch.countContentBytes());
                 consumer.accept(loadOmittedBodies(batch.entries()));
-            } finally {
-                query.getBodyPermits().release(contentBytes);
+                cursor = batch.nextCursor();
             }
-            cursor = batch.nextCursor();
         }
     }
 
@@ -209,7 +248,9 @@ public final class ConflictLog {
                 .map(ConflictBatch.Entry::conflict)
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_BODY_READS,
-                        conflict -> findConflict(conflict.lostAt(), ConflictId.fromRecord(conflict))))
+                        conflict -> Optional.ofNullable(
+                                fetchRecord(conflict.lostAt(), ConflictId.fromRecord(conflict), Integer.MAX_VALUE)
+                                        .conflict())))
                 .toList()
                 .iterator();
         return entries.stream()

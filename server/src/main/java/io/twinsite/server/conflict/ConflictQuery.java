@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /**
@@ -17,10 +16,6 @@ import java.util.stream.Stream;
  * waits for them once, not on every page. Thread-safe.
  */
 public final class ConflictQuery {
-    // Exceeds the largest batch: its byte limit plus one record's two bodies.
-    private static final int MAX_LOADED_BODY_BYTES = 64 << 20;
-
-    private final Semaphore bodyPermits = new Semaphore(MAX_LOADED_BODY_BYTES, true);
     private final ConflictFilter filter;
     private final List<Site> sites;
     private final Map<Site, Set<Integer>> missingPartitionsBySite = new EnumMap<>(Site.class);
@@ -54,11 +49,6 @@ public final class ConflictQuery {
 
     ConflictFilter getFilter() {
         return filter;
-    }
-
-    /** Returns one permit for each byte of bodies that the scans of this query may hold. */
-    Semaphore getBodyPermits() {
-        return bodyPermits;
     }
 
     synchronized void recordMissingPartitions(LeaderRouter.SiteResults<?> results) {

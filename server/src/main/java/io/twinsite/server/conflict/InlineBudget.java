@@ -10,7 +10,12 @@ public final class InlineBudget {
     private long remainingBytes;
 
     public InlineBudget(int recordCount) {
-        remainingBytes = BYTES_PER_PAGE + (long) BYTES_PER_RECORD * recordCount;
+        remainingBytes = computeMaxBytes(recordCount);
+    }
+
+    /** Returns the limit on the contents of one partition's page of {@code recordCount} records. */
+    public static long computeMaxBytes(int recordCount) {
+        return BYTES_PER_PAGE + (long) BYTES_PER_RECORD * recordCount;
     }
 
     /** Returns whether the contents of {@code conflict} fit the page, and charges them if so. */

@@ -1,6 +1,8 @@
 package io.twinsite.server.conflict;
 
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
 import io.twinsite.partition.api.PartitionQueries;
@@ -38,7 +40,11 @@ final class NodeConflicts {
     record ListResult(List<Integer> partitions, ConflictBatch batch, long lossMillis)
             implements LeaderRouter.PartialResult {}
 
-    record FindResult(@Nullable ConflictRecord conflict) {}
+    /** Extends the wire format of {@link ConflictId}. A {@code maxContentBytes} of 0 means no limit. */
+    record FindQuery(Key key, Version loserVersion, int maxContentBytes) {}
+
+    /** {@code conflict} is null if it is absent, or if {@code omittedBytes}, the size of its contents, exceeds the limit. */
+    record FindResult(@Nullable ConflictRecord conflict, int omittedBytes) {}
 
     record PurgeCount(List<Integer> partitions, long recordCount, long retainedCount)
             implements LeaderRouter.PartialResult {}
@@ -63,11 +69,17 @@ final class NodeConflicts {
         return new ListResult(List.copyOf(runs.keySet()), batch, lossMillis.get());
     }
 
-    FindResult findConflict(ConflictId id) {
-        int partition = router.getPartition(id.key());
+    FindResult findConflict(FindQuery query) {
+        int partition = router.getPartition(query.key());
         replicas.confirmLeaders(List.of(partition));
-        return replicas.queryLeader(
-                partition, queries -> new FindResult(queries.findConflict(id.key(), id.loserVersion())));
+        return replicas.queryLeader(partition, queries -> {
+            ConflictRecord conflict = queries.findConflict(query.key(), query.loserVersion());
+            return conflict != null
+                            && query.maxContentBytes() > 0
+                            && conflict.getContentBytes() > query.maxContentBytes()
+                    ? new FindResult(null, conflict.getContentBytes())
+                    : new FindResult(conflict, 0);
+        });
     }
 
     PurgeCount purgeConflicts(PurgeQuery query) {

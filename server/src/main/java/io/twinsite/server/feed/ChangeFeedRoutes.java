@@ -10,6 +10,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
+import io.twinsite.server.gateway.ReadBudget;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -17,6 +18,7 @@ import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import io.twinsite.shard.peer.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,6 +28,12 @@ import java.util.stream.IntStream;
 
 /** The endpoints of the change feed and the conflict feed. */
 public final class ChangeFeedRoutes {
+    private static final long SESSION_BYTES = 16 << 10;
+    private static final long SESSION_BYTES_PER_PARTITION = 256;
+
+    private final ReadBudget sessionBudget = ReadBudget.createHeapShare("open feeds", 32 << 20);
+    private final ReadBudget changeBudget = ReadBudget.createHeapShare("the change feed", 32 << 20);
+    private final ReadBudget conflictBudget = ReadBudget.createHeapShare("the conflict feed", 48 << 20);
     private final NodeServices services;
     private final FeedReader reader;
     private final ConflictFeed conflictFeed;
@@ -65,7 +73,7 @@ public final class ChangeFeedRoutes {
     }
 
     private ApiResponse streamChanges(ApiRequest apiRequest) {
-        return streamFeed(apiRequest, request -> new DocumentFeed(reader, request));
+        return streamFeed(apiRequest, changeBudget, request -> new DocumentFeed(reader, request));
     }
 
     private ApiResponse streamConflicts(ApiRequest apiRequest) {
@@ -75,18 +83,34 @@ public final class ChangeFeedRoutes {
                     "the conflict feed is available once every node is upgraded: required_cluster_version="
                             + ClusterVersion.V2);
         }
-        return streamFeed(apiRequest, _ -> conflictFeed);
+        return streamFeed(apiRequest, conflictBudget, _ -> conflictFeed);
     }
 
     private <P extends FeedPage> ApiResponse streamFeed(
-            ApiRequest apiRequest, Function<FeedRequest, Feed<P>> feedFactory) {
+            ApiRequest apiRequest, ReadBudget pollBudget, Function<FeedRequest, Feed<P>> feedFactory) {
         var request = FeedRequest.fromParameters(
                 apiRequest.parameters(), services.config().partitionCount());
         Set<Integer> partitions = Objects.requireNonNullElseGet(request.partitions(), this::getLedPartitions);
-        var session = new FeedSession<>(feedFactory.apply(request), request, partitions);
+        var session = new FeedSession<>(feedFactory.apply(request), request, partitions, pollBudget);
+        var sessionReservation = sessionBudget.openReservation(Duration.ZERO);
+        Runnable releaseMemory = () -> {
+            session.close();
+            sessionReservation.close();
+        };
+        try {
+            sessionReservation.growTo(SESSION_BYTES
+                    + SESSION_BYTES_PER_PARTITION
+                            * Math.max(partitions.size(), request.cursors().size()));
+            session.startPolling();
+        } catch (RuntimeException failure) {
+            releaseMemory.run();
+            throw failure;
+        }
         return ApiResponse.ofJsonLines(stream -> session.streamPages(
-                stream,
-                () -> request.partitions() == null && !getLedPartitions().equals(partitions)));
+                        stream,
+                        () -> request.partitions() == null
+                                && !getLedPartitions().equals(partitions)))
+                .withOnWritten(releaseMemory);
     }
 
     private Set<Integer> getLedPartitions() {

@@ -14,6 +14,7 @@ import io.twinsite.server.conflict.InlineBudget;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.LineStream;
 import io.twinsite.server.node.NodeServices;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ConflictFeed implements Feed<ConflictFeed.Page> {
     private static final int MAX_RECORDS_PER_POLL = 4096;
     private static final int MAX_RECORDS_PER_PAGE = 256;
+    private static final long RECORD_OVERHEAD_BYTES = 1024;
 
     private final LeaderRouter router;
     private final ConflictLog conflictLog;
@@ -58,14 +60,31 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
 
     @Override
     public LeaderRouter.SiteResults<Pages> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode) {
-        int limit = Math.clamp(MAX_RECORDS_PER_POLL / Math.max(1, partitions.size()), 1, MAX_RECORDS_PER_PAGE);
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, int limit, PollMode mode) {
         return router.callLeaders(
                 router.getLocalSite(),
                 partitions,
                 procedure,
                 ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit, mode.allowsStaleRead()),
                 mode.policy());
+    }
+
+    @Override
+    public int computeMaxLimit(int partitionCount) {
+        return Math.clamp(MAX_RECORDS_PER_POLL / Math.max(1, partitionCount), 1, MAX_RECORDS_PER_PAGE);
+    }
+
+    @Override
+    public long estimateMaxPageBytes(int limit) {
+        return InlineBudget.computeMaxBytes(limit) + limit * RECORD_OVERHEAD_BYTES;
+    }
+
+    @Override
+    public long estimatePageBytes(Page page) {
+        return page.items().stream()
+                .mapToLong(item -> RECORD_OVERHEAD_BYTES
+                        + (item.conflict() == null ? 0 : item.conflict().getContentBytes()))
+                .sum();
     }
 
     // Conflicts are rare, so only the full polls look for new ones.
@@ -82,13 +101,21 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
         }
         for (int index = 0; index < page.items().size(); index++) {
             Item item = page.items().get(index);
-            writeLine(stream, partition, page.omittedIndexes().contains(index) ? loadContents(item) : item);
+            try (var reservation = conflictLog.openReservation()) {
+                writeLine(
+                        stream,
+                        partition,
+                        page.omittedIndexes().contains(index) ? loadContents(item, reservation) : item);
+            }
         }
     }
 
-    private Item loadContents(Item item) {
+    private Item loadContents(Item item, Reservation reservation) {
         return conflictLog
-                .findConflict(router.getLocalSite(), ConflictId.fromRecord(Objects.requireNonNull(item.conflict())))
+                .findConflict(
+                        router.getLocalSite(),
+                        ConflictId.fromRecord(Objects.requireNonNull(item.conflict())),
+                        reservation)
                 .map(conflict -> new Item(item.cursor(), conflict, null))
                 .orElseGet(() -> new Item(item.cursor(), null, Gap.PURGE));
     }

@@ -1,5 +1,6 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.model.Limits;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The document changes that one request selects. */
 final class DocumentFeed implements Feed<ChangePage> {
+    private static final int MAX_CHANGES_PER_POLL = 65_536;
+    private static final int MAX_CHANGES_PER_PAGE = 1024;
+    private static final int CHANGE_OVERHEAD_BYTES = 200;
+
     private final FeedReader reader;
     private final FeedRequest request;
     private final ChangeEncoder encoder = new ChangeEncoder();
@@ -26,8 +31,25 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     @Override
     public SiteResults<FeedReader.Result> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode) {
-        return requireValidCursors(reader.readPages(partitions, cursors, mode));
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, int limit, PollMode mode) {
+        return requireValidCursors(reader.readPages(partitions, cursors, limit, mode));
+    }
+
+    @Override
+    public int computeMaxLimit(int partitionCount) {
+        return Math.min(MAX_CHANGES_PER_PAGE, MAX_CHANGES_PER_POLL / Math.max(1, partitionCount));
+    }
+
+    @Override
+    public long estimateMaxPageBytes(int limit) {
+        return (long) limit * (CHANGE_OVERHEAD_BYTES + Limits.MAX_KEY_BYTES);
+    }
+
+    @Override
+    public long estimatePageBytes(ChangePage page) {
+        return page.changes().stream()
+                .mapToLong(change -> CHANGE_OVERHEAD_BYTES + (long) change.key().getBytes().length)
+                .sum();
     }
 
     @Override

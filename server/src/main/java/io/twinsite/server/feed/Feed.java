@@ -17,7 +17,15 @@ interface Feed<P extends FeedPage> {
     }
 
     LeaderRouter.SiteResults<? extends Result<P>> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode);
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, int limit, PollMode mode);
+
+    /** Returns the largest useful {@code limit} for a poll of {@code partitionCount} partitions. */
+    int computeMaxLimit(int partitionCount);
+
+    /** Returns about the most memory that a page of {@code limit} items can hold. */
+    long estimateMaxPageBytes(int limit);
+
+    long estimatePageBytes(P page);
 
     /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
     boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one page of many partitions' change feeds, with one call to each leader. */
 final class FeedReader {
-    private static final int MAX_CHANGES_PER_POLL = 65_536;
-    private static final int MAX_CHANGES_PER_PAGE = 1024;
 
     private final NodeServices services;
     private final LeaderRouter router;
@@ -49,8 +47,7 @@ final class FeedReader {
     }
 
     LeaderRouter.SiteResults<Result> readPages(
-            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, PollMode mode) {
-        int limit = Math.min(MAX_CHANGES_PER_PAGE, MAX_CHANGES_PER_POLL / Math.max(1, partitions.size()));
+            Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, int limit, PollMode mode) {
         return router.callLeaders(
                 router.getLocalSite(),
                 partitions,

@@ -6,10 +6,11 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
+import io.twinsite.server.gateway.ReadBudget;
+import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,8 +21,8 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one feed response. It polls only as fast as the client reads, so a slow client costs no memory. */
-final class FeedSession<P extends FeedPage> {
+/** Streams one feed response. It polls only as fast as the client reads, so a slow client holds one poll. */
+final class FeedSession<P extends FeedPage> implements AutoCloseable {
     // Outlasts an election.
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
@@ -37,14 +38,17 @@ final class FeedSession<P extends FeedPage> {
     private final Set<Integer> partitions;
     private final Set<Integer> unfinishedPartitions = new HashSet<>();
     private final Map<Integer, ChangeCursor> cursors;
-    private SiteResults<? extends Feed.Result<P>> poll;
+    private final ReadBudget pollBudget;
+    private final Reservation pollReservation;
+    private List<? extends Feed.Result<P>> undeliveredResults = List.of();
     /** Null while every partition answers. */
     private @Nullable Deadline leaderDeadline;
 
     private Deadline nextFullPoll = Deadline.fromNow(Duration.ZERO);
 
-    /** Makes the first poll, so that a feed that starts now holds every write made after its response began. */
-    FeedSession(Feed<P> feed, FeedRequest request, Set<Integer> partitions) {
+    FeedSession(Feed<P> feed, FeedRequest request, Set<Integer> partitions, ReadBudget pollBudget) {
+        this.pollBudget = pollBudget;
+        this.pollReservation = pollBudget.openReservation(ReadBudget.DEFAULT_TIMEOUT);
         this.feed = feed;
         this.request = request;
         this.partitions = new TreeSet<>(partitions);
@@ -52,10 +56,14 @@ final class FeedSession<P extends FeedPage> {
         if (!request.startsNow()) {
             partitions.forEach(partition -> cursors.putIfAbsent(partition, ChangeCursor.START));
         }
-        poll = pollPartitions();
-        if (poll.results().isEmpty()) {
+    }
+
+    /** Makes the first poll, so that a feed that starts now holds every write made after its response began. */
+    void startPolling() {
+        undeliveredResults = pollPartitions().results();
+        if (undeliveredResults.isEmpty()) {
             // A refusal sends the client of a node that reaches no leader to another node.
-            poll = pollAllPartitions();
+            undeliveredResults = pollAllPartitions().results();
         }
     }
 
@@ -64,7 +72,7 @@ final class FeedSession<P extends FeedPage> {
         long intervalMillis = MIN_POLL_INTERVAL_MILLIS;
         var nextHeartbeat = Deadline.fromNow(request.heartbeat());
         while (true) {
-            List<P> pages = deliverPoll(stream);
+            int pageCount = deliverPoll(stream);
             if (request.heartbeat().isPositive() && nextHeartbeat.hasExpired()) {
                 stream.endLine();
                 nextHeartbeat = Deadline.fromNow(request.heartbeat());
@@ -73,12 +81,17 @@ final class FeedSession<P extends FeedPage> {
             if (request.follow() ? shouldStop.getAsBoolean() : partitions.isEmpty()) {
                 return;
             }
-            if (pages.stream().noneMatch(FeedPage::hasMore)) {
-                intervalMillis = computePollIntervalMillis(intervalMillis, pages.size());
+            if (unfinishedPartitions.isEmpty()) {
+                intervalMillis = computePollIntervalMillis(intervalMillis, pageCount);
                 Blocking.sleepFor(Duration.ofMillis(intervalMillis));
             }
-            poll = pollPartitions();
+            undeliveredResults = pollPartitions().results();
         }
+    }
+
+    @Override
+    public void close() {
+        pollReservation.close();
     }
 
     private static long computePollIntervalMillis(long previousIntervalMillis, int pageCount) {
@@ -93,7 +106,7 @@ final class FeedSession<P extends FeedPage> {
             return pollAllPartitions();
         }
         Collection<Integer> polledPartitions = selectPartitionsToPoll();
-        var results = feed.readPages(polledPartitions, cursors, PollMode.FOLLOW);
+        var results = readPages(polledPartitions, PollMode.FOLLOW);
         if (results.missingPartitions().isEmpty()) {
             if (polledPartitions.size() == partitions.size()) {
                 leaderDeadline = null;
@@ -107,8 +120,25 @@ final class FeedSession<P extends FeedPage> {
     }
 
     private SiteResults<? extends Feed.Result<P>> pollAllPartitions() {
-        var results = feed.readPages(partitions, cursors, PollMode.LINEARIZABLE);
+        var results = readPages(partitions, PollMode.LINEARIZABLE);
         requireAllPartitions(results);
+        return results;
+    }
+
+    // A poll takes at most half of the free memory, so stalled clients make the others' polls smaller before they stop
+    // them.
+    private SiteResults<? extends Feed.Result<P>> readPages(Collection<Integer> polledPartitions, PollMode mode) {
+        int limit = feed.computeMaxLimit(polledPartitions.size());
+        while (limit > 1
+                && polledPartitions.size() * feed.estimateMaxPageBytes(limit) > pollBudget.getAvailableBytes() / 2) {
+            limit /= 2;
+        }
+        pollReservation.growTo(polledPartitions.size() * feed.estimateMaxPageBytes(limit));
+        var results = feed.readPages(polledPartitions, cursors, limit, mode);
+        pollReservation.shrinkTo(results.results().stream()
+                .flatMap(result -> result.pages().values().stream())
+                .mapToLong(feed::estimatePageBytes)
+                .sum());
         return results;
     }
 
@@ -130,15 +160,15 @@ final class FeedSession<P extends FeedPage> {
                 .toList();
     }
 
-    /** Writes the last poll's changes, advances the cursors and returns the pages that made progress. */
-    private List<P> deliverPoll(LineStream stream) {
-        var pages = new ArrayList<P>();
+    /** Writes the last poll's changes, advances the cursors and returns the number of pages that made progress. */
+    private int deliverPoll(LineStream stream) {
+        int pageCount = 0;
         unfinishedPartitions.clear();
-        for (Feed.Result<P> result : poll.results()) {
+        for (Feed.Result<P> result : undeliveredResults) {
+            pageCount += result.pages().size();
             result.pages().forEach((partition, page) -> {
                 feed.writePage(stream, partition, cursors.get(partition), page);
                 cursors.put(partition, page.nextCursor());
-                pages.add(page);
                 if (page.hasMore()) {
                     unfinishedPartitions.add(partition);
                 }
@@ -147,6 +177,8 @@ final class FeedSession<P extends FeedPage> {
         if (!request.follow()) {
             partitions.retainAll(unfinishedPartitions);
         }
-        return pages;
+        undeliveredResults = List.of();
+        pollReservation.shrinkTo(0);
+        return pageCount;
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -36,6 +37,15 @@ public final class Blocking {
             return true;
         } catch (ExecutionException | TimeoutException exception) {
             return future.isDone();
+        } catch (InterruptedException exception) {
+            throw propagateInterrupt();
+        }
+    }
+
+    /** Returns whether it acquired {@code permitCount} permits within {@code timeout}. */
+    static boolean acquirePermits(Semaphore semaphore, int permitCount, Duration timeout) {
+        try {
+            return semaphore.tryAcquire(permitCount, timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException exception) {
             throw propagateInterrupt();
         }

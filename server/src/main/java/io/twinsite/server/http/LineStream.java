@@ -30,7 +30,15 @@ public final class LineStream {
     LineStream(Channel channel) {
         this.channel = channel;
         try {
-            OutputStream output = new ByteBufOutputStream(chunk);
+            OutputStream output = new ByteBufOutputStream(chunk) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) {
+                    if (chunk.readableBytes() >= CHUNK_BYTES) {
+                        sendChunk();
+                    }
+                    chunk.writeBytes(bytes, offset, length);
+                }
+            };
             generator = ApiJson.MAPPER.createGenerator(output);
             values = ApiJson.MAPPER
                     .writer()
@@ -89,15 +97,19 @@ public final class LineStream {
 
     /** Sends the buffered lines. Throws if the client has disconnected, even if there are none. */
     public void flush() {
+        sendChunk();
+        if (!channel.isActive()) {
+            throw new ApiException(ProblemCode.UNAVAILABLE, "the client closed the connection");
+        }
+    }
+
+    private void sendChunk() {
         if (chunk.isReadable()) {
             // The chunk is reused, because the write has completed when this returns.
             channel.writeAndFlush(new DefaultHttpContent(chunk.retainedSlice()))
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
                     .awaitUninterruptibly();
             chunk.clear().capacity(Math.min(chunk.capacity(), 2 * CHUNK_BYTES));
-        }
-        if (!channel.isActive()) {
-            throw new ApiException(ProblemCode.UNAVAILABLE, "the client closed the connection");
         }
     }
 }

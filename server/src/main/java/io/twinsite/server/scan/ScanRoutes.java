@@ -3,6 +3,7 @@ package io.twinsite.server.scan;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
@@ -10,6 +11,7 @@ import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
+import io.twinsite.server.gateway.ReadBudget;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -27,6 +29,10 @@ public final class ScanRoutes {
     private static final LeaderRouter.Policy POLICY =
             new LeaderRouter.Policy(Duration.ofSeconds(5), Duration.ofSeconds(30), true);
 
+    // A page's target size plus its last document.
+    private static final int MAX_PAGE_BYTES = Limits.MAX_BODY_BYTES + (1 << 20);
+
+    private final ReadBudget budget = ReadBudget.createHeapShare("scans", 3 * MAX_PAGE_BYTES);
     private final LeaderRouter router;
     private final int partitionCount;
     private final Procedure<PageScanner.Query, PageScanner.Result> procedure;
@@ -72,8 +78,12 @@ public final class ScanRoutes {
                 Parameters.parseValue("cursor", cursor.substring(prefixLength), ChangeCursor::parse),
                 parameters.findKey("key_prefix").orElse(null),
                 parameters.getPositiveInt("limit", MAX_SCANNED_COUNT, MAX_SCANNED_COUNT));
-        byte[] page = router.callLeader(router.getLocalSite(), query.barrierKey(), procedure, query, POLICY)
-                .page();
+        byte[] page;
+        try (var reservation = budget.openReservation(ReadBudget.DEFAULT_TIMEOUT)) {
+            reservation.growTo(MAX_PAGE_BYTES);
+            page = router.callLeader(router.getLocalSite(), query.barrierKey(), procedure, query, POLICY)
+                    .page();
+        }
         if (page == null) {
             throw new ApiException(
                     ProblemCode.CURSOR_EXPIRED,

@@ -11,6 +11,7 @@ import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.SplittableRandom;
@@ -37,6 +38,23 @@ class ChangeFeedTest {
                 .extracting(Change::kind)
                 .containsExactly(Change.Kind.IMPORT, Change.Kind.DELETE);
         assertThat(secondPage.hasMore()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "changes after a restart")
+    void retainsRecentChangesAcrossRestart() {
+        east.putDocument(KEY, "a");
+        var cursor = east.getQueries().getEndCursor();
+        east.deleteDocument(KEY);
+        east.putDocument(KEY, "b");
+
+        east.flushEngines();
+        east.restartReplicas();
+
+        assertThat(east.getQueries().readChanges(cursor, 10).changes())
+                .as("changes after a restart")
+                .extracting(Change::kind)
+                .containsExactly(Change.Kind.DELETE, Change.Kind.PUT);
     }
 
     @Test
