@@ -59,7 +59,9 @@ final class SnapshotSender {
 
     void sendPending() {
         if (unacknowledgedMessage != null) {
-            if (shard.getNowMillis() >= retryMillis) {
+            // A chunk may hold a document of any size, so the repetitions of all exports must not share one frame.
+            if (shard.getNowMillis() >= retryMillis
+                    && (unacknowledgedMessage instanceof SnapshotOffer || shard.snapshotBytes.isAvailable())) {
                 transmitMessage(unacknowledgedMessage);
             }
         } else if (!isExhausted
@@ -75,7 +77,6 @@ final class SnapshotSender {
             }
             isExhausted = chunk == null;
             byte[] data = chunk == null ? Replica.NO_PAYLOAD : chunk;
-            shard.snapshotBytes.acquire(data.length);
             sendMessage(new SnapshotChunk(snapshotId, sentChunkCount++, isExhausted, data));
         }
     }
@@ -101,6 +102,9 @@ final class SnapshotSender {
                 ? shard.settings.getHeartbeatIntervalMillis()
                 : shard.settings.electionTimeoutMillis();
         retryMillis = shard.getNowMillis() + intervalMillis;
+        if (message instanceof SnapshotChunk chunk) {
+            shard.snapshotBytes.acquire(chunk.data().length);
+        }
         replica.send(peer, message);
     }
 }

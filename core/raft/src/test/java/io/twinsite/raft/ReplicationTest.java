@@ -7,6 +7,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.raft.GroupStatus.FollowerStatus;
 import io.twinsite.raft.Message.Commit;
 import io.twinsite.raft.flow.ApplyQueue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,26 @@ class ReplicationTest {
         long expectedMillis = 1_000L * valueCount * Long.BYTES / SNAPSHOT_BYTES_PER_SECOND;
         assertThat(elapsedMillis).isBetween(expectedMillis * 9 / 10, expectedMillis * 12 / 10);
         assertThat(cluster.getEventCount("import started")).isEqualTo(1);
+    }
+
+    @Test
+    void countsRepeatedChunksAgainstSnapshotRate() {
+        var slowCluster =
+                SimulatedCluster.startConverged(3, new RaftSettings(1, 500, WINDOW_BYTES, 50_000, 4_000, 1, 1_000));
+        slowCluster.getNode(3).killProcess();
+        slowCluster.commitValues(0, 500);
+        slowCluster.waitUntilConverged();
+        slowCluster.getRunningNodes().forEach(node -> node.compactLogs(false));
+        var droppedChunks = new ArrayList<Message>();
+        slowCluster.network.dropFilter =
+                message -> message instanceof Message.SnapshotChunk && droppedChunks.add(message);
+
+        slowCluster.getNode(3).startProcess();
+        slowCluster.loop.advanceTime(7_000);
+
+        assertThat(droppedChunks).hasSize(2);
+        slowCluster.network.clearFaults();
+        slowCluster.waitUntilConverged();
     }
 
     @Test

@@ -22,6 +22,7 @@ final class ReplicaScanner {
     private static final Duration MAX_SCAN_TIME_PER_CALL = Duration.ofSeconds(5);
 
     private final LocalReplicas replicas;
+    private final PageBudget pageBudget = new PageBudget();
 
     private record RawSample(ScanPage page, LockStatus lock, PartitionStatus status) {}
 
@@ -35,26 +36,30 @@ final class ReplicaScanner {
     }
 
     RangeDigest digestRange(RangeQuery query) {
-        return new RangeDigester(query)
-                .digestPages(
-                        position -> replicas.queryReplica(
-                                query.partition(), queries -> queries.scanDocuments(position, PAGE_KEY_COUNT)),
-                        Deadline.fromNow(MAX_SCAN_TIME_PER_CALL));
+        try (var lease = pageBudget.openLease()) {
+            return new RangeDigester(query)
+                    .digestPages(
+                            position -> lease.awaitPage(() -> replicas.queryReplica(
+                                    query.partition(),
+                                    queries ->
+                                            lease.tryReadPage(() -> queries.scanDocuments(position, PAGE_KEY_COUNT)))),
+                            Deadline.fromNow(MAX_SCAN_TIME_PER_CALL));
+        }
     }
 
     KeySamples sampleKeys(KeyQuery query) {
-        return new KeySamples(query.keys().stream()
-                .map(key -> sampleKey(query.partition(), key))
-                .toList());
+        try (var lease = pageBudget.openLease()) {
+            return new KeySamples(query.keys().stream()
+                    .map(key -> sampleKey(query.partition(), key, lease))
+                    .toList());
+        }
     }
 
-    private KeySample sampleKey(int partition, Key key) {
-        RawSample sample = replicas.queryReplica(
+    private KeySample sampleKey(int partition, Key key, PageBudget.Lease lease) {
+        RawSample sample = lease.awaitPage(() -> replicas.queryReplica(
                 partition,
-                queries -> new RawSample(
-                        queries.scanDocuments(ScanOrder.getPosition(key), 1),
-                        queries.getLockStatus(key),
-                        queries.getStatus()));
+                queries -> lease.tryReadPage(() -> queries.scanDocuments(ScanOrder.getPosition(key), 1))
+                        .map(page -> new RawSample(page, queries.getLockStatus(key), queries.getStatus()))));
         KeyDigest state = sample.page().documents().stream()
                 .filter(document -> document.key().equals(key))
                 .findFirst()

@@ -21,6 +21,9 @@ final class SnapshotInstaller {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final int BYTES_PER_TICK = 1 << 20;
 
+    /** Each install that reads holds a chunk, which may be a document of the maximum size. */
+    private static final int MAX_READING_INSTALLS = 3;
+
     private final SnapshotFiles files;
     private final List<Install> installs = new ArrayList<>();
 
@@ -54,7 +57,7 @@ final class SnapshotInstaller {
             @Override
             public void startInstall(InstallListener listener) {
                 file.completeFile();
-                installs.add(new Install(partition, storage, file, listener));
+                addInstall(new Install(partition, storage, file, listener));
             }
         };
     }
@@ -62,7 +65,7 @@ final class SnapshotInstaller {
     boolean resumeInstall(int partition, PartitionStorage storage, InstallListener listener) {
         SnapshotFile file = files.takeRecoveredFile(partition);
         if (file != null) {
-            installs.add(new Install(partition, storage, file, listener));
+            addInstall(new Install(partition, storage, file, listener));
         }
         return file != null;
     }
@@ -82,6 +85,19 @@ final class SnapshotInstaller {
             }
             install.endIfDeleted();
         }
+        startReads();
+    }
+
+    private void addInstall(Install install) {
+        installs.add(install);
+        startReads();
+    }
+
+    private void startReads() {
+        installs.stream()
+                .filter(install -> !install.hasStarted || install.nextChunks != null)
+                .limit(MAX_READING_INSTALLS)
+                .forEach(Install::startReading);
     }
 
     /** Ends only once its file is deleted, because a restart would install that over any later state. */
@@ -93,6 +109,7 @@ final class SnapshotInstaller {
         private @Nullable Future<List<byte[]>> nextChunks;
         private @Nullable SnapshotImport target;
         private @Nullable Future<?> deletion;
+        private boolean hasStarted;
         private boolean isInstalled;
 
         Install(int partition, PartitionStorage storage, SnapshotFile file, InstallListener listener) {
@@ -100,7 +117,13 @@ final class SnapshotInstaller {
             this.storage = storage;
             this.file = file;
             this.listener = listener;
-            this.nextChunks = file.readChunks();
+        }
+
+        void startReading() {
+            if (!hasStarted) {
+                hasStarted = true;
+                nextChunks = file.readChunks();
+            }
         }
 
         /** Returns the size of the chunks that had been read. */
