@@ -20,6 +20,7 @@ import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.salvage.WriteSalvage;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.EntryFragments;
 import io.twinsite.partition.state.Snapshots;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
@@ -28,6 +29,7 @@ import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.raft.StateMachine;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +172,11 @@ public final class Partition implements StateMachine {
         this.applyListener = applyListener;
     }
 
+    /** Returns the memory that the applied fragments of an incomplete entry hold. */
+    public int getFragmentBytes() {
+        return state.getFragments().getRetainedBytes();
+    }
+
     public boolean isLeader() {
         return leader != null;
     }
@@ -200,6 +207,24 @@ public final class Partition implements StateMachine {
             state.getStorage().markApplied(index);
         }
         applyListener.accept(index);
+    }
+
+    // A leader's entries were admitted. A follower may find the last fragments of many entries in one frame.
+    @Override
+    public boolean canApplyEntry(boolean isReplay) {
+        return leader != null
+                || !(isReplay || state.getFragments().hasIncompleteEntry())
+                || !state.getContext().getStorage().isUnderPressure();
+    }
+
+    @Override
+    public long findRestoreIndex(byte[] nextPayload) {
+        return leader == null ? state.getFragments().findRestoreIndex(nextPayload) : 0;
+    }
+
+    @Override
+    public void restorePayloads(List<byte[]> payloads) {
+        state.getFragments().restoreFragments(payloads);
     }
 
     @Override
@@ -255,12 +280,16 @@ public final class Partition implements StateMachine {
     }
 
     private void applyProposal(long index, byte[] payload) {
-        byte[] entry = state.getFragments().assembleEntry(payload);
-        if (leader != null && entry != null) {
-            leader.getState().commitEntry(index, entry);
-        } else if (leader != null) {
-            leader.getState().onFragmentCommitted();
-        } else if (entry != null) {
+        if (leader != null) {
+            if (state.getFragments().skipPayload(index, payload)) {
+                leader.getState().commitEntry(index, EntryFragments.getEntryBytes(payload));
+            } else {
+                leader.getState().onFragmentCommitted();
+            }
+            return;
+        }
+        byte[] entry = state.getFragments().assembleEntry(index, payload);
+        if (entry != null) {
             // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
             state.getClock().addProcessUptime(log.getRecoveredIndex());
             state.applyEntry(index, entry, null);

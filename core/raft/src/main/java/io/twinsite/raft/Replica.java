@@ -3,8 +3,10 @@ package io.twinsite.raft;
 import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.scheduler.WorkQueue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -360,8 +362,11 @@ final class Replica {
     /** {@code replayClass} is charged for the entries that must be read back from the log store. */
     void applyCommittedEntries(long maxIndex, WorkClass replayClass) {
         while (canApplyThrough(maxIndex)) {
+            if (!stateMachine.canApplyEntry(/* isReplay= */ !log.isCached(appliedIndex + 1))) {
+                return;
+            }
             LogEntry entry = log.tryReadEntry(appliedIndex + 1, replayClass);
-            if (entry == null) {
+            if (entry == null || !tryRestorePayloads(entry, replayClass)) {
                 detectMissingEntries();
                 shard.recordReplay();
                 return;
@@ -372,6 +377,34 @@ final class Replica {
                 shard.scheduler.getQueue(replayClass).runWork(() -> applyNextEntry(entry));
             }
         }
+    }
+
+    /** Reads back the applied commands that the state machine needs for {@code nextEntry}, all in one step. */
+    private boolean tryRestorePayloads(LogEntry nextEntry, WorkClass workClass) {
+        long firstIndex = nextEntry.type() == LogEntry.COMMAND ? stateMachine.findRestoreIndex(nextEntry.payload()) : 0;
+        if (firstIndex == 0) {
+            return true;
+        }
+        // An entry that is not cached has just been read in a time slice, which it may have used up.
+        if (log.isCached(appliedIndex + 1) && !log.requestSlice(workClass)) {
+            return false;
+        }
+        if (!LongStream.rangeClosed(firstIndex, appliedIndex).allMatch(log::isLoaded)) {
+            return false;
+        }
+        var payloads = new ArrayList<byte[]>();
+        for (long index = firstIndex; index <= appliedIndex; index++) {
+            LogEntry entry = log.readEntry(index, workClass);
+            if (entry == null) {
+                appliedIndex = stateMachine.getAppliedIndex();
+                return false;
+            }
+            if (entry.type() == LogEntry.COMMAND) {
+                payloads.add(entry.payload());
+            }
+        }
+        stateMachine.restorePayloads(payloads);
+        return true;
     }
 
     private void applyNextEntry(LogEntry entry) {

@@ -1,5 +1,7 @@
 package io.twinsite.raft;
 
+import java.util.List;
+
 /** The replicated state of one group. All calls and callbacks run on the shard's thread. */
 public interface StateMachine {
     /**
@@ -13,6 +15,26 @@ public interface StateMachine {
      * leader that proposed it, {@code payload} is the array passed to {@link ReplicatedLog#propose}.
      */
     void apply(long index, byte[] payload);
+
+    /**
+     * Returns false while the next entry must wait for memory. Raft asks again at each tick.
+     *
+     * @param isReplay whether the entry will be read back from the log, so that no leader's window limits the rate
+     */
+    default boolean canApplyEntry(boolean isReplay) {
+        return true;
+    }
+
+    /**
+     * Returns 0, or the index from which {@link #restorePayloads} must precede the {@link #apply} of {@code nextPayload}.
+     * That index must exceed {@link #getAppliedIndex}.
+     */
+    default long findRestoreIndex(byte[] nextPayload) {
+        return 0;
+    }
+
+    /** Repeats the applied payloads from {@link #findRestoreIndex} on, without Raft's own entries. */
+    default void restorePayloads(List<byte[]> payloads) {}
 
     /** Signals that this replica leads and has applied every entry of the earlier terms. If it throws, it does not lead. */
     void onLeadershipAcquired(long term);

@@ -8,6 +8,7 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
+import io.twinsite.storage.wal.WalOptions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,9 @@ class BacklogBudgetTest {
 
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(
-            StoreSettings.DEFAULTS.withBacklogBudget(200 << 10), RaftSettings.createDefault(SHARD_COUNT), SHARD_COUNT);
+            StoreSettings.DEFAULTS.withBacklogBudget(200 << 10),
+            RaftSettings.createDefault(SHARD_COUNT),
+            new WalOptions(SHARD_COUNT, 64 << 10, 4));
 
     @Test
     void keepsBodiesOfOneHotShardBelowBudgetOfNode() {

@@ -48,11 +48,12 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     }
 
     ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings) {
-        this(storeSettings, raftSettings, 1);
+        this(storeSettings, raftSettings, new WalOptions(1, 64 << 10, 4));
     }
 
-    /** The cluster has {@code raftSettings.groupIdLimit()} partitions. */
-    ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings, int shardCount) {
+    /** The cluster has {@code raftSettings.groupIdLimit()} partitions, and an engine that is scaled to the WAL. */
+    ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings, WalOptions walOptions) {
+        int shardCount = walOptions.shardCount();
         int partitionCount = raftSettings.groupIdLimit();
         cluster = new SimulatedCluster(
                 scheduler,
@@ -61,10 +62,10 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
                         partitionCount,
                         List.of(shardCount),
                         Duration.ofNanos(1),
-                        new WalOptions(shardCount, 64 << 10, 4),
+                        walOptions,
                         EngineOptions.createDefault(partitionCount, shardCount)
-                                .withFlushPolicy(32 << 10, Duration.ofMillis(300)),
-                        32 << 10,
+                                .withFlushPolicy(walOptions.segmentBytes() / 2, Duration.ofMillis(300)),
+                        walOptions.segmentBytes() / 2,
                         raftSettings,
                         storeSettings,
                         ReplicatorSettings.DEFAULTS,

@@ -4,7 +4,9 @@ import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Document;
 import io.twinsite.model.Site;
+import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -15,6 +17,7 @@ import io.twinsite.shard.Shard;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.storage.wal.WalOptions;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +35,8 @@ class ShardMemoryTest {
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(
             StoreSettings.DEFAULTS.withMemoryBudgets(MAX_PENDING_BYTES, 4096).withEntryFragmentBytes(16 << 10),
-            RaftSettings.createDefault(PARTITION_COUNT));
+            new RaftSettings(PARTITION_COUNT, 500, 128 << 10, 256 << 10, 64 << 10, 4, 32 << 20),
+            new WalOptions(1, MAX_PENDING_BYTES, 128));
 
     private final SimulatedCluster cluster = scenario.getCluster();
     private final Scheduler scheduler = cluster.getScheduler();
@@ -55,6 +59,39 @@ class ShardMemoryTest {
 
         assertThat(peakBytes).hasValueBetween(BODY_BYTES, MAX_PENDING_BYTES);
         assertDocuments(WEST);
+    }
+
+    @Test
+    void followerThatCommitsNeedCatchesUpWithinBudget() {
+        var nodes = cluster.getNodes(EAST);
+        var laggingId = nodes.getFirst().getId();
+        var reconnect = cluster.getNetwork()
+                .addRule((sender, receiver, _) -> sender.equals(laggingId) || receiver.equals(laggingId));
+        scheduler.runFor(Duration.ofSeconds(3));
+        putDocuments(EAST);
+        var peakBytes = trackPeak(
+                EAST,
+                shard -> shard.getPartitions().stream()
+                        .mapToLong(Partition::getFragmentBytes)
+                        .sum());
+
+        nodes.get(1).killProcess();
+        reconnect.run();
+        scheduler.runFor(Duration.ofSeconds(10));
+        assertDocuments(EAST);
+        nodes.get(1).startProcess();
+        scenario.waitUntilQuiescent();
+
+        assertThat(peakBytes).hasValueBetween(1, MAX_PENDING_BYTES);
+        assertThat(cluster.getGroups())
+                .allSatisfy(group -> assertThat(cluster.listReplicas(group))
+                        .extracting(replica -> replica.listDocuments().stream()
+                                .map(Document::content)
+                                .toList())
+                        .hasSize(3)
+                        .containsOnly(cluster.findLeader(group).orElseThrow().listDocuments().stream()
+                                .map(Document::content)
+                                .toList()));
     }
 
     private static long getPendingBytes(Shard shard) {

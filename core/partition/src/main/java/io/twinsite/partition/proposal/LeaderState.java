@@ -33,6 +33,7 @@ public final class LeaderState {
     public static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    private static final byte[] NO_PAYLOAD = {};
 
     private final AppliedState committed;
     private final ShardContext context;
@@ -52,7 +53,7 @@ public final class LeaderState {
         final List<Effect> effects = new ArrayList<>(2);
         final List<CommitListener> listeners = new ArrayList<>(2);
         long sizeBytes;
-        int encodedBytes;
+        byte[] payload = NO_PAYLOAD;
     }
 
     public LeaderState(AppliedState committed, ReplicatedLog log) {
@@ -223,6 +224,13 @@ public final class LeaderState {
         }
     }
 
+    /** Counts stored content that was copied into the open entry against {@link ResourceLimits#hasWinnerCapacity}. */
+    public void chargeCopiedContent(int sizeBytes) {
+        var limits = context.getResourceLimits();
+        limits.addPendingWinnerBytes(sizeBytes);
+        addCommitListener(CommitListener.ofEitherOutcome(() -> limits.addPendingWinnerBytes(-sizeBytes)));
+    }
+
     /** Runs {@code action} after {@code delayNanos}, unless the leadership has ended by then. */
     public TimerQueue.Timer startTimer(long delayNanos, Runnable action) {
         return context.getTimers().startTimer(delayNanos, () -> {
@@ -245,12 +253,13 @@ public final class LeaderState {
     }
 
     /** Applies the oldest proposed entry and notifies its listeners. */
-    public void commitEntry(long index, byte[] payload) {
+    public void commitEntry(long index, int entryBytes) {
         var entry = proposedEntries.element();
-        if (entry.encodedBytes != payload.length) {
+        byte[] payload = entry.payload;
+        if (payload.length != entryBytes) {
             throw new IllegalStateException(
                     "entries must commit in proposal order: index=%d, entryBytes=%d, expectedBytes=%d"
-                            .formatted(index, payload.length, entry.encodedBytes));
+                            .formatted(index, entryBytes, payload.length));
         }
         long oldLastSequence = committed.getHeader().getValue(HeaderField.LAST_SEQUENCE);
         committed.applyEntry(index, payload, entry.effects);
@@ -322,7 +331,7 @@ public final class LeaderState {
                 context.getClusterVersion().getActiveVersion(), proposedHeader, header, entry.effects, writer);
         proposedHeader.copyFrom(header);
         proposedEntries.add(entry);
-        entry.encodedBytes = writer.getSize();
-        proposals.addEntry(writer.toByteArray());
+        entry.payload = writer.toByteArray();
+        proposals.addEntry(entry.payload);
     }
 }

@@ -37,6 +37,11 @@ public final class DisplacedVersions {
         this.merge = merge;
     }
 
+    /** Returns whether an arriving entry may displace a version. */
+    public boolean isActive() {
+        return merge.isPeerStreamReplaced();
+    }
+
     /** Lists an arriving write if its site made it before it had applied this site's documents. */
     public void registerArrival(Mutation entry) {
         if (merge.isPeerIncomplete() && entry.kind().isWrite() && isFormatActive()) {
@@ -98,6 +103,7 @@ public final class DisplacedVersions {
             var liveKind = content == null ? Mutation.Kind.DISPLACED_LOST : Mutation.Kind.DISPLACED_DOCUMENT;
             var kind = isDeleted ? Mutation.Kind.DISPLACED_TOMBSTONE : liveKind;
             state.appendMutation(kind, key, version, vector, content == null ? Content.EMPTY : content);
+            state.chargeCopiedContent(content == null ? 0 : content.getSizeBytes());
             putRow(key, version);
         }
     }

@@ -108,6 +108,11 @@ public final class InboundStream {
         return state.getLog().isTransferringLeadership();
     }
 
+    /** Returns the memory of the shard's uncommitted entries. */
+    public long getPendingBytes() {
+        return state.getContext().getResourceLimits().getPendingBytes();
+    }
+
     public boolean isStorageNearOverload() {
         return state.getContext().getStorage().isNearPressure();
     }
@@ -206,6 +211,7 @@ public final class InboundStream {
     private boolean mustDefer(Mutation entry) {
         var current = locks.isBlocked(entry.key()) ? null : damageGuard.findResolvableMetadata(entry.key());
         return current == null
+                || !resolver.canDisplaceNow(entry.key())
                 || (entry.kind().isDisplaced() && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
     }
 

@@ -75,10 +75,15 @@ public final class MutationResolver {
         return missingBodies;
     }
 
-    /** Returns false if {@code resolution} may record a loser, and the winner's content cannot be copied now. */
+    /** Returns false if {@code resolution} may copy the document's content, and that must wait. */
     boolean canApplyNow(Key key, DocumentMetadata current, Resolution resolution) {
         boolean mayLose = resolution == Resolution.LOST || (resolution == Resolution.DUPLICATE && hasSourceRegressed());
-        return !mayLose || conflicts.getWinners().canCopyNow(key, current);
+        return mayLose ? conflicts.getWinners().canCopyNow(key, current) : canDisplaceNow(key);
+    }
+
+    /** Returns false if replacing the document may copy it into the outbound stream, and there is no memory for that. */
+    boolean canDisplaceNow(Key key) {
+        return !displacedVersions.isActive() || conflicts.getWinners().hasCapacityFor(key);
     }
 
     void registerArrival(Mutation mutation) {

@@ -25,6 +25,9 @@ public final class ShardContext {
     /** Merges may use this fraction of the memory for uncommitted entries. */
     private static final int MERGE_SCAN_DIVISOR = 8;
 
+    /** The incomplete entries of followers may use this fraction of that size, in addition. */
+    private static final int FRAGMENT_DIVISOR = 4;
+
     private final Site site;
     private final NodeClock clock;
     private SiteTime siteTime;
@@ -39,6 +42,7 @@ public final class ShardContext {
     private final ResourceLimits resourceLimits;
     private final DeferredReplies deferredReplies;
     private final Budget mergeScanBytes;
+    private final Budget fragmentBytes;
     private final ChangeRing changeRing;
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
@@ -74,6 +78,7 @@ public final class ShardContext {
         this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
+        this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
         this.changeRing = new ChangeRing(settings.changeFeedBytes());
     }
 
@@ -188,6 +193,11 @@ public final class ShardContext {
     /** Returns the memory for the documents that merges have read and not yet committed to their streams. */
     public Budget getMergeScanBytes() {
         return mergeScanBytes;
+    }
+
+    /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */
+    public Budget getFragmentBytes() {
+        return fragmentBytes;
     }
 
     public BacklogBudget getBacklogBudget() {

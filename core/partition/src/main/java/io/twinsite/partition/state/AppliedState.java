@@ -25,7 +25,7 @@ public final class AppliedState {
     private final LostDocuments lostDocuments;
     private final BodyDecoder bodyDecoder;
     private final PartitionHeader header = new PartitionHeader();
-    private final EntryFragments fragments = new EntryFragments();
+    private final AppliedFragments fragments;
     private final ReplicaClock clock;
 
     /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
@@ -42,6 +42,7 @@ public final class AppliedState {
     public AppliedState(int partition, ShardContext context) {
         this.partition = partition;
         this.context = context;
+        this.fragments = new AppliedFragments(context.getFragmentBytes());
         this.storage = context.getStorage().getPartition(partition);
         this.lostDocuments = new LostDocuments(storage.getDocuments(), context.getClusterVersion());
         this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments(), lostDocuments);
@@ -105,7 +106,7 @@ public final class AppliedState {
         return header;
     }
 
-    public EntryFragments getFragments() {
+    public AppliedFragments getFragments() {
         return fragments;
     }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes the fragments of a large entry, and joins the committed ones. A fragment is one Raft entry: a format byte,
  * the size of the whole entry, the fragment's offset in it, and the bytes.
  *
- * <p>Fragments are held only in memory. The stored applied index must therefore stay before the first one until the
+ * <p>The engine stores no fragment. The stored applied index must therefore stay before the first one until the
  * entry is complete, so that a restart or a snapshot is followed by all of them.
  */
 public final class EntryFragments {
@@ -20,6 +20,7 @@ public final class EntryFragments {
     private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES;
 
     private final FragmentAssembler assembler = new FragmentAssembler();
+    private int nextOffset;
 
     public static byte[] encodeFragment(byte[] entry, int offset, int length) {
         return ByteBuffer.allocate(HEADER_BYTES + length)
@@ -31,7 +32,7 @@ public final class EntryFragments {
     }
 
     public boolean hasIncompleteEntry() {
-        return assembler.hasFragments();
+        return nextOffset > 0;
     }
 
     public static boolean isFragment(byte[] payload) {
@@ -40,8 +41,8 @@ public final class EntryFragments {
 
     /** Returns false for a fragment whose predecessor was not passed to {@link #assembleEntry}. */
     public boolean canAssemble(byte[] payload) {
-        int offset = isFragment(payload) ? ByteBuffer.wrap(payload).getInt(1 + Integer.BYTES) : 0;
-        return offset == 0 || offset == assembler.getSizeBytes();
+        int offset = getOffset(payload);
+        return offset == 0 || offset == nextOffset;
     }
 
     /**
@@ -49,24 +50,59 @@ public final class EntryFragments {
      * predecessor, whose leader was replaced.
      */
     public byte @Nullable [] assembleEntry(byte[] payload) {
+        if (needsSkippedFragments(payload)) {
+            throw new IllegalStateException("skipped fragments must be restored: offset=%d, retainedBytes=%d"
+                    .formatted(nextOffset, getRetainedBytes()));
+        }
+        skipPayload(payload);
         if (!isFragment(payload)) {
-            clear();
             return payload;
         }
-        var reader = new ByteReader(payload, 1, payload.length - 1);
-        int entryBytes = reader.readInt();
-        int offset = reader.readInt();
+        assembler.addFragment(payload, HEADER_BYTES, payload.length - HEADER_BYTES);
+        return hasIncompleteEntry() ? null : assembler.takePayload();
+    }
+
+    /** Advances past {@code payload} without keeping its bytes. */
+    void skipPayload(byte[] payload) {
+        int offset = getOffset(payload);
         if (offset == 0) {
             clear();
-        } else if (offset != assembler.getSizeBytes()) {
-            throw new MalformedDataException("entry fragments must be consecutive: offset=%d, expectedOffset=%d"
-                    .formatted(offset, assembler.getSizeBytes()));
+        } else if (offset != nextOffset) {
+            throw new MalformedDataException(
+                    "entry fragments must be consecutive: offset=%d, expectedOffset=%d".formatted(offset, nextOffset));
         }
-        assembler.addFragment(payload, HEADER_BYTES, reader.getRemainingBytes());
-        return assembler.getSizeBytes() < entryBytes ? null : assembler.takePayload();
+        nextOffset = endsEntry(payload) ? 0 : offset + payload.length - HEADER_BYTES;
+    }
+
+    /** Returns whether {@code payload} completes an entry whose earlier fragments were skipped. */
+    boolean needsSkippedFragments(byte[] payload) {
+        return getRetainedBytes() < nextOffset && getOffset(payload) == nextOffset && endsEntry(payload);
+    }
+
+    int getRetainedBytes() {
+        return assembler.getSizeBytes();
     }
 
     void clear() {
         assembler.clear();
+        nextOffset = 0;
+    }
+
+    /** Returns the size of the entry that {@code payload} is or belongs to. */
+    public static int getEntryBytes(byte[] payload) {
+        return isFragment(payload) ? new ByteReader(payload, 1, payload.length - 1).readInt() : payload.length;
+    }
+
+    static int getOffset(byte[] payload) {
+        if (!isFragment(payload)) {
+            return 0;
+        }
+        var reader = new ByteReader(payload);
+        reader.skipBytes(1 + Integer.BYTES);
+        return reader.readInt();
+    }
+
+    static boolean endsEntry(byte[] payload) {
+        return !isFragment(payload) || getOffset(payload) + payload.length - HEADER_BYTES >= getEntryBytes(payload);
     }
 }

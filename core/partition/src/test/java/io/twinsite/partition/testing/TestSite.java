@@ -93,8 +93,14 @@ public final class TestSite {
 
         void applyCommittedEntries() {
             while (appliedIndex < log.commitIndex) {
-                appliedIndex++;
-                partition.apply(appliedIndex, log.entries.get((int) appliedIndex - 1));
+                byte[] payload = log.entries.get((int) appliedIndex);
+                long restoreIndex = payload.length == 0 ? 0 : partition.findRestoreIndex(payload);
+                if (restoreIndex > 0) {
+                    partition.restorePayloads(log.entries.subList((int) restoreIndex - 1, (int) appliedIndex).stream()
+                            .filter(entry -> entry.length > 0)
+                            .toList());
+                }
+                partition.apply(++appliedIndex, payload);
             }
         }
 
