@@ -9,7 +9,7 @@ public final class MutationRanges {
     /** The entry count at which a range is closed. The target resolves a range in one commit. */
     public static final int MAX_ENTRY_COUNT = 4096;
 
-    /** The size, before bodies are omitted, at which a range is closed. */
+    /** The size, before bodies are omitted, at which a range is closed. {@link RangeReader} exempts large puts. */
     public static final int MAX_BYTES = 8 << 20;
 
     /** The size of one read from the log. */
@@ -25,11 +25,16 @@ public final class MutationRanges {
 
     /** Reads from {@code firstSequence} until the range is full or reaches the log's {@code lastSequence}. */
     public static List<Mutation> readRange(LogReader log, long firstSequence, long lastSequence) {
-        var reader = new RangeReader(log, firstSequence);
-        while (!reader.isComplete(lastSequence)) {
-            reader.readPage(PAGE_BYTES);
+        var range = new ArrayList<Mutation>();
+        long sizeBytes = 0;
+        while (range.size() < MAX_ENTRY_COUNT
+                && sizeBytes < MAX_BYTES
+                && firstSequence + range.size() <= lastSequence) {
+            List<Mutation> page = log.readMutations(firstSequence + range.size(), PAGE_BYTES);
+            range.addAll(page);
+            sizeBytes += sumSizeBytes(page);
         }
-        return reader.getMutations();
+        return range;
     }
 
     /**

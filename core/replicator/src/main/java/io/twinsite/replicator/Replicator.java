@@ -157,6 +157,11 @@ public final class Replicator implements AutoCloseable {
         return sender.getStreamLatency();
     }
 
+    /** See {@link Receiver#getFragmentBytes}. */
+    long getFragmentBytes() {
+        return receiver.getFragmentBytes();
+    }
+
     public ReplicatorStatus getStatus() {
         return new ReplicatorStatus(
                 sender.getStatus(),

@@ -42,6 +42,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     Consumer<Key> afterMetadataRead = _ -> {};
     int maxMutationsPerCommit = Integer.MAX_VALUE;
     long peakUncommittedCount;
+    long extraBytesPerVerdict;
     long readCount;
     long readCallCount;
     long readBytes;
@@ -53,6 +54,8 @@ final class SlowStore implements ChangeSource, TargetStore {
     private final Site site;
     private final NodeClock clock;
     private final Map<Key, Long> casByKey = new HashMap<>();
+    private final List<Runnable> commitActions = new ArrayList<>();
+    private long pendingBytes;
     private long lastSequence;
     private long trimmedSequence;
     private long retainedBytes;
@@ -99,6 +102,9 @@ final class SlowStore implements ChangeSource, TargetStore {
         deferredWrites.removeIf(write -> !lockedKeys.contains(write.key()));
         peakUncommittedCount = Math.max(peakUncommittedCount, checkpoint - committedCheckpoint);
         committedCheckpoint = Math.min(checkpoint, committedCheckpoint + maxMutationsPerCommit);
+        pendingBytes = 0;
+        commitActions.forEach(Runnable::run);
+        commitActions.clear();
         boolean appended = lastSequence < log.size();
         lastSequence = log.size();
         return appended;
@@ -222,6 +228,16 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    @Override
+    public void runAfterCommit(Runnable action) {
+        commitActions.add(action);
+    }
+
+    @Override
     public long getCommittedCheckpoint() {
         return committedCheckpoint;
     }
@@ -253,6 +269,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     public void storeMissingBody(long sequence, Mutation original) {
         assertThat(original).isNotNull();
         losers.put(sequence, original);
+        pendingBytes += original.getSizeBytes();
     }
 
     private boolean isBlocked(Key key) {
@@ -262,11 +279,13 @@ final class SlowStore implements ChangeSource, TargetStore {
 
     private void advanceCheckpoint(Mutation mutation) {
         assertThat(mutation.sequence()).isEqualTo(++checkpoint);
+        pendingBytes += mutation.getSizeBytes();
     }
 
     private void recordVerdict(Mutation write, Resolution resolution) {
         assertThat(resolution).isNotEqualTo(Resolution.DUPLICATE);
         resolvedSequences.add(write.sequence());
+        pendingBytes += extraBytesPerVerdict;
         if (resolution == Resolution.LOST) {
             Stored winner = documents.get(write.key());
             documents.put(

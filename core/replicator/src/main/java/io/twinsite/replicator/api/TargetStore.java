@@ -59,6 +59,12 @@ public interface TargetStore {
     /** Applies an entry that is not a write and so needs no decision, such as a purge marker. */
     void applyEntry(Mutation entry);
 
+    /** Returns the memory of the uncommitted changes. Its growth during a call is the cost of that call. */
+    long getPendingBytes();
+
+    /** Runs {@code action} when the changes so far have committed or were abandoned, which may be at once. */
+    void runAfterCommit(Runnable action);
+
     long getCommittedCheckpoint();
 
     /** Returns the highest sequence, at most the committed checkpoint, up to which no elided body is still needed. */

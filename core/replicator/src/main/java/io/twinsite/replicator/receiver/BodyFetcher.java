@@ -1,6 +1,7 @@
 package io.twinsite.replicator.receiver;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationRanges;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.wire.Message;
@@ -8,9 +9,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Fetches the bodies of one partition's elided losers, one request at a time (rule 9). */
+/** Fetches the bodies of one partition's elided losers, one request at a time, each after the commit of the last (rule 9). */
 final class BodyFetcher {
     private static final int MAX_REQUEST_COUNT = 1024;
+
+    /** The size that a request aims at, by the mean size of the last one's bodies. */
+    private static final long TARGET_REQUEST_BYTES = 4 << 20;
+
     private static final long EMPTY_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** Gives stored bodies time to commit before a scan from the start would list them again. */
     private static final long RESCAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -19,6 +24,10 @@ final class BodyFetcher {
     private final TargetStore target;
     private final Link link;
     private final ArrayDeque<Long> requestedSequences = new ArrayDeque<>();
+    private int requestCount = 1;
+    private long receivedCount;
+    private long receivedBytes;
+    private boolean isAwaitingCommit;
     private long cursorSequence;
     private long rescanNanos;
     private long nextScanNanos;
@@ -30,7 +39,7 @@ final class BodyFetcher {
     }
 
     void requestBodies(long nowNanos) {
-        if (!requestedSequences.isEmpty() || nowNanos < nextScanNanos) {
+        if (!requestedSequences.isEmpty() || isAwaitingCommit || nowNanos < nextScanNanos) {
             return;
         }
         List<Long> sequences = target.listMissingBodies(cursorSequence, MAX_REQUEST_COUNT);
@@ -38,9 +47,12 @@ final class BodyFetcher {
             return;
         }
         if (!sequences.isEmpty()) {
-            requestedSequences.addAll(sequences);
-            cursorSequence = sequences.getLast();
-            link.addMessage(new Message.BodyRequest(partition, sequences));
+            List<Long> request = sequences.subList(0, Math.min(requestCount, sequences.size()));
+            requestedSequences.addAll(request);
+            cursorSequence = request.getLast();
+            receivedCount = 0;
+            receivedBytes = 0;
+            link.addMessage(new Message.BodyRequest(partition, request));
             return;
         }
         nextScanNanos = nowNanos + EMPTY_SCAN_INTERVAL_NANOS;
@@ -58,6 +70,14 @@ final class BodyFetcher {
             target.storeMissingBody(sequence, found ? originals.removeFirst() : null);
         }
         rescanNanos = nowNanos + RESCAN_DELAY_NANOS;
-        requestBodies(nowNanos);
+        receivedCount += bodies.mutations().size();
+        receivedBytes += MutationRanges.sumSizeBytes(bodies.mutations());
+        if (requestedSequences.isEmpty()) {
+            requestCount = receivedBytes == 0
+                    ? MAX_REQUEST_COUNT
+                    : Math.clamp(TARGET_REQUEST_BYTES * receivedCount / receivedBytes, 1, MAX_REQUEST_COUNT);
+            isAwaitingCommit = true;
+            target.runAfterCommit(() -> isAwaitingCommit = false);
+        }
     }
 }

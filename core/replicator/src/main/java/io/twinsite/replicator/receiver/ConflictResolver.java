@@ -20,10 +20,10 @@ final class ConflictResolver {
     private long failedSwapCount;
     private long deferredCount;
 
-    void resolveMutation(TargetStore target, Mutation mutation) {
+    void resolveMutation(TargetStore target, Mutation mutation, boolean mustDeferWrite) {
         resolvedCount++;
         try {
-            commitMutation(target, mutation);
+            commitMutation(target, mutation, mustDeferWrite);
         } catch (MalformedDataException exception) {
             // The checkpoint may have advanced without a verdict, so a link reset would skip the mutation.
             throw new IllegalStateException(
@@ -31,12 +31,12 @@ final class ConflictResolver {
         }
     }
 
-    private void commitMutation(TargetStore target, Mutation mutation) {
+    private void commitMutation(TargetStore target, Mutation mutation, boolean mustDeferWrite) {
         if (!mutation.kind().isWrite()) {
             target.applyEntry(mutation);
             return;
         }
-        for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
+        for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS && !mustDeferWrite; attempt++) {
             if (tryResolveWrite(target, mutation)) {
                 return;
             }

@@ -17,12 +17,15 @@ final class InboundSession {
 
     private static final long NEVER_ACKNOWLEDGED = -1;
 
+    final int partition;
     final Link link;
     final TargetStore target;
     final BodyFetcher bodyFetcher;
     InboundPacer.@Nullable PendingBatch timedOutBatch;
 
-    private final int partition;
+    /** The cost of the session's messages that the {@link CommitBudget} has not counted yet. */
+    long unchargedBytes;
+
     private final FragmentAssembler assembler = new FragmentAssembler();
     private boolean established;
     private long receivedSequence;
@@ -46,24 +49,41 @@ final class InboundSession {
         return established;
     }
 
-    /** Resolves the mutations beyond the checkpoint; the others are duplicates (rule 4). */
-    void applyBatch(List<Mutation> mutations, ConflictResolver resolver) {
+    boolean isAwaitingFragment() {
+        return assembler.hasFragments();
+    }
+
+    /**
+     * Resolves the mutations beyond the checkpoint; the others are duplicates (rule 4). Returns the number of those that
+     * it took before the store had used {@code allowanceBytes}, at least 1. A batch with omitted bodies commits as a whole,
+     * so its further writes are deferred instead.
+     */
+    int applyBatch(List<Mutation> mutations, ConflictResolver resolver, long allowanceBytes) {
+        long limitBytes = target.getPendingBytes() + allowanceBytes;
+        boolean isDeferring = false;
         long firstSequence = mutations.getFirst().sequence();
         if (firstSequence > receivedSequence + 1) {
             throw new MalformedDataException("stream has a gap: partition=%d, sequence=%d, expected=%d"
                     .formatted(partition, firstSequence, receivedSequence + 1));
         }
         for (int index = 0; index < mutations.size(); index++) {
+            if (!isDeferring && target.getPendingBytes() >= limitBytes) {
+                if (mutations.stream().noneMatch(mutation -> mutation.kind().isBodyOmitted())) {
+                    return index;
+                }
+                isDeferring = true;
+            }
             Mutation mutation = mutations.get(index);
             if (mutation.isSessionDictionary()) {
                 target.applyEntry(mutation);
             } else if (mutation.sequence() <= receivedSequence) {
                 resolver.countDuplicate();
             } else {
-                resolver.resolveMutation(target, mutation);
+                resolver.resolveMutation(target, mutation, isDeferring);
                 receivedSequence = mutation.sequence();
             }
         }
+        return mutations.size();
     }
 
     /** Returns the reassembled payload if {@code fragment} completes it, and otherwise null. */
@@ -74,6 +94,10 @@ final class InboundSession {
                     .formatted(partition, assembler.getSizeBytes(), MAX_FRAGMENTED_BYTES));
         }
         return fragment.last() ? assembler.takePayload() : null;
+    }
+
+    void discardFragments() {
+        assembler.clear();
     }
 
     /** Acknowledges what the target has committed since the last call, and returns whether more is expected. */

@@ -2,6 +2,7 @@ package io.twinsite.replicator.receiver;
 
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationRanges;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.TargetStore;
@@ -23,6 +24,8 @@ public final class Receiver {
     private final @Nullable InboundSession[] sessions;
     private final BitSet unacknowledgedPartitions = new BitSet();
     private final InboundPacer pacer;
+    private final AssemblyBudget assemblyBudget = new AssemblyBudget();
+    private final CommitBudget commitBudget = new CommitBudget();
 
     public Receiver(Site sourceSite, int partitionCount, SectionCompressor compressor, InboundPacer pacer) {
         this.sourceSite = sourceSite;
@@ -54,7 +57,12 @@ public final class Receiver {
     /** Returns whether {@link #handleMessage} may take {@code message} now. */
     public boolean canHandleMessage(Message.ToTarget message) {
         InboundSession session = sessions[message.partition()];
-        return session == null || pacer.canDeliver(session.target, message);
+        return session == null || (pacer.canDeliver(session.target, message) && hasMemory(session, message));
+    }
+
+    /** Returns the size of the fragments whose messages are not yet delivered. */
+    public long getFragmentBytes() {
+        return assemblyBudget.getUsedBytes();
     }
 
     /** Starts loading the documents of {@code messages}, and returns the number of calls that {@code onLoaded} will get. */
@@ -71,7 +79,7 @@ public final class Receiver {
         return loadCount;
     }
 
-    /** Returns the messages that a last fragment completes. The caller loads their documents, and passes them next. */
+    /** Returns the messages that a last fragment completes, or the rest of a batch. The caller loads their documents, and passes them next. */
     public List<Message> handleMessage(Link link, Message.ToTarget message, long nowNanos) {
         if (message instanceof Message.Open open) {
             openSession(link, open);
@@ -87,10 +95,13 @@ public final class Receiver {
         }
         unacknowledgedPartitions.set(message.partition());
         if (message instanceof Message.Fragment fragment) {
-            return handleFragment(session, fragment);
+            return handleFragment(session, fragment, nowNanos);
         }
-        handleData(session, message, nowNanos);
-        return List.of();
+        assemblyBudget.releaseMessage(session);
+        long initialBytes = session.target.getPendingBytes();
+        List<Message> remainder = handleData(session, message, nowNanos);
+        commitBudget.chargeBytes(session, session.target.getPendingBytes() - initialBytes);
+        return remainder;
     }
 
     public void acknowledgeCheckpoints(long nowNanos) {
@@ -106,8 +117,31 @@ public final class Receiver {
         return resolver.getStatus();
     }
 
-    private List<Message> handleFragment(InboundSession session, Message.Fragment fragment) {
-        byte[] payload = session.appendFragment(fragment);
+    private boolean hasMemory(InboundSession session, Message message) {
+        long sizeBytes = switch (message) {
+            case Message.Batch batch -> batch.sizeBytes();
+            case Message.Bodies bodies -> MutationRanges.sumSizeBytes(bodies.mutations());
+            default -> 0;
+        };
+        if (sizeBytes == 0 || commitBudget.tryAdmitMessage(session, sizeBytes)) {
+            return true;
+        }
+        // The message will be dropped, and must not hold back its link while a full disk prevents commits.
+        boolean isClosing = session.target.isClosing();
+        if (isClosing) {
+            commitBudget.cancelWait(session);
+        }
+        return isClosing;
+    }
+
+    private List<Message> handleFragment(InboundSession session, Message.Fragment fragment, long nowNanos) {
+        assemblyBudget.addFragment(session, fragment.bytes().length, nowNanos);
+        for (var excess = assemblyBudget.findSessionToClose(nowNanos);
+                excess != null;
+                excess = assemblyBudget.findSessionToClose(nowNanos)) {
+            closeSession(excess.partition);
+        }
+        byte[] payload = sessions[session.partition] == session ? session.appendFragment(fragment) : null;
         if (payload == null) {
             return List.of();
         }
@@ -122,14 +156,21 @@ public final class Receiver {
         return messages;
     }
 
-    private void handleData(InboundSession session, Message message, long nowNanos) {
+    private List<Message> handleData(InboundSession session, Message message, long nowNanos) {
         if (message instanceof Message.Batch batch) {
-            session.applyBatch(batch.mutations(), resolver);
+            List<Mutation> mutations = batch.mutations();
+            int count = session.applyBatch(mutations, resolver, commitBudget.getAllowanceBytes(batch.sizeBytes()));
+            if (count < mutations.size()) {
+                pacer.recordBatch(session, new Message.Batch(batch.partition(), mutations.subList(0, count)), nowNanos);
+                return List.of(
+                        new Message.Batch(batch.partition(), List.copyOf(mutations.subList(count, mutations.size()))));
+            }
             pacer.recordBatch(session, batch, nowNanos);
         } else if (message instanceof Message.Bodies bodies) {
             pacer.chargeMutations(bodies.mutations().size());
             session.bodyFetcher.storeBodies(bodies, nowNanos);
         }
+        return List.of();
     }
 
     private void openSession(Link link, Message.Open open) {
@@ -168,6 +209,12 @@ public final class Receiver {
     }
 
     private void dropSession(int partition) {
+        InboundSession session = sessions[partition];
+        if (session != null) {
+            session.discardFragments();
+            assemblyBudget.releaseMessage(session);
+            commitBudget.cancelWait(session);
+        }
         sessions[partition] = null;
         unacknowledgedPartitions.clear(partition);
     }

@@ -34,6 +34,9 @@ final class OutboundSession {
     /** Whether the last turn ended at entries that were not in memory. */
     boolean missedTurn;
 
+    /** Whether the last turn read a message that found no capacity. {@link SendQueue} resets it. */
+    boolean wasRefused;
+
     private final int partition;
     private final ChangeSource source;
     private final SenderContext context;
@@ -47,8 +50,15 @@ final class OutboundSession {
     private long highestSentSequence;
     private long unacknowledgedBytes;
     private @Nullable FragmentedMessage fragmentedMessage;
+
+    /** The size of {@link #fragmentedMessage} if no acknowledgement will release it, and otherwise 0. */
     private long fragmentedBytes;
+
+    // The sizes of the next messages, if they were read and then found no capacity.
+    private long refusedBatchBytes;
+    private long refusedBodiesBytes;
     private @Nullable RangeReader rangeReader;
+    private boolean needsLargeRange;
 
     /** The progress that each fragment of an elided range stands for; 0 for any other message. */
     private int progressPerFragment;
@@ -78,7 +88,8 @@ final class OutboundSession {
     void close() {
         streaming = false;
         link.detachStream();
-        context.reservedBytes -= unacknowledgedBytes;
+        rangeReader = null;
+        acknowledgeBatches(Long.MAX_VALUE);
         releaseFragments();
     }
 
@@ -100,10 +111,11 @@ final class OutboundSession {
         long sizeBytes = 0;
         while (!unacknowledgedBatches.isEmpty()
                 && unacknowledgedBatches.getFirst().lastSequence() <= checkpoint) {
-            sizeBytes += unacknowledgedBatches.removeFirst().sizeBytes();
+            long batchBytes = unacknowledgedBatches.removeFirst().sizeBytes();
+            context.releaseMessage(batchBytes);
+            sizeBytes += batchBytes;
         }
         unacknowledgedBytes -= sizeBytes;
-        context.reservedBytes -= sizeBytes;
         return sizeBytes;
     }
 
@@ -115,13 +127,29 @@ final class OutboundSession {
     boolean canSendData() {
         boolean hasBatch = getNextSequence() <= source.getLastSequence()
                 && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES
-                && context.hasCapacity();
+                && context.hasCapacity(estimateBatchBytes())
+                && (!needsLargeRange || canKeepLargeRange());
         return (hasBatch || fragmentedMessage != null || isReadingRange()) && canSend();
     }
 
-    /** Returns whether part of the next range has been read. A rewind or a trim makes that part useless. */
+    /** Returns whether the session holds part of a budget that is exhausted. */
+    boolean isBlockingOthers() {
+        return hasLargeRange()
+                || (fragmentedBytes > 0 && !context.hasCapacity(fragmentedBytes))
+                || unacknowledgedBatches.stream().anyMatch(batch -> !context.hasCapacity(batch.sizeBytes()));
+    }
+
+    // The mean size of the unsent entries saves most reads of a body that would find no capacity.
+    private long estimateBatchBytes() {
+        long retainedCount = source.getLastSequence() - source.getTrimmedSequence();
+        return refusedBatchBytes > 0
+                ? refusedBatchBytes
+                : (source.getRetainedBytes() - unacknowledgedBytes) / retainedCount;
+    }
+
+    /** Returns whether the next turn continues a range. */
     boolean isReadingRange() {
-        return rangeReader != null && rangeReader.getFirstSequence() == getNextSequence();
+        return hasRange() && context.hasCapacity(refusedBatchBytes);
     }
 
     boolean isSendingRange() {
@@ -129,7 +157,10 @@ final class OutboundSession {
     }
 
     boolean canSendBodies() {
-        return !requestedBodies.isEmpty() && fragmentedMessage == null && context.hasCapacity() && canSend();
+        return !requestedBodies.isEmpty()
+                && fragmentedMessage == null
+                && context.hasCapacity(refusedBodiesBytes)
+                && canSend();
     }
 
     /** Sends the next fragment or batch, or reads a page of a range, and returns the number of log entries sent. */
@@ -152,18 +183,28 @@ final class OutboundSession {
     private boolean sendDictionary() {
         Mutation dictionary = unsentDictionaries.poll();
         if (dictionary != null) {
-            sendMessage(new Message.Batch(partition, List.of(dictionary)), dictionary.getSizeBytes());
+            sendMessage(
+                    new Message.Batch(partition, List.of(dictionary)),
+                    dictionary.getSizeBytes(),
+                    /* isReserved= */ false);
         }
         return dictionary != null;
     }
 
     private int sendNextBatch() {
         List<Mutation> batch = tryRead(() -> BatchReader.readBatch(source, getNextSequence()));
-        if (batch == null) {
+        var message = batch == null ? null : new Message.Batch(partition, batch);
+        if (message == null || !tryAdmitBatch(message)) {
             return 0;
         }
-        context.progressCount += batch.size();
-        return sendBatch(new Message.Batch(partition, batch));
+        context.progressCount += message.mutations().size();
+        return sendBatch(message);
+    }
+
+    private boolean tryAdmitBatch(Message.Batch message) {
+        wasRefused = !context.hasCapacity(message.sizeBytes());
+        refusedBatchBytes = wasRefused ? message.sizeBytes() : 0;
+        return !wasRefused;
     }
 
     private int sendBatch(Message.Batch message) {
@@ -171,15 +212,16 @@ final class OutboundSession {
         long sizeBytes = message.sizeBytes();
         sentSequence = batch.getLast().sequence();
         // A rewound batch advances no checkpoint, so no acknowledgement would return its credit.
-        if (sentSequence > highestSentSequence) {
+        boolean isNew = sentSequence > highestSentSequence;
+        if (isNew) {
             highestSentSequence = sentSequence;
             unacknowledgedBatches.add(new SentBatch(sentSequence, sizeBytes));
             unacknowledgedBytes += sizeBytes;
-            context.reservedBytes += sizeBytes;
+            context.getBudget(sizeBytes).reserveBytes(sizeBytes);
         }
         context.sentCount += batch.size();
         context.elidedCount += BatchReader.countOmittedBodies(batch);
-        sendMessage(message, sizeBytes);
+        sendMessage(message, sizeBytes, /* isReserved= */ isNew);
         return batch.size();
     }
 
@@ -210,13 +252,21 @@ final class OutboundSession {
                     page = nextPage;
                     readCount += 1 + (int) (MutationRanges.sumSizeBytes(page) / BatchReader.QUANTUM_BYTES);
                 }
-                mutations.add(page.get((int) (nextSequence - page.getFirst().sequence())));
-                sizeBytes += mutations.getLast().getSizeBytes();
+                Mutation mutation =
+                        page.get((int) (nextSequence - page.getFirst().sequence()));
+                long messageBytes = sizeBytes + mutation.getSizeBytes();
+                wasRefused = !context.hasCapacity(messageBytes);
+                refusedBodiesBytes = wasRefused ? messageBytes : 0;
+                if (wasRefused) {
+                    break;
+                }
+                mutations.add(mutation);
+                sizeBytes = messageBytes;
             }
             sequence = requestedBodies.removeFirst();
         }
         if (sequence > 0) {
-            sendMessage(new Message.Bodies(partition, sequence, mutations), sizeBytes);
+            sendMessage(new Message.Bodies(partition, sequence, mutations), sizeBytes, /* isReserved= */ false);
         }
         return readCount;
     }
@@ -228,12 +278,19 @@ final class OutboundSession {
     }
 
     private int continueRange() {
-        RangeReader reader = rangeReader != null && isReadingRange()
+        RangeReader reader = rangeReader != null && hasRange()
                 ? rangeReader
                 : new RangeReader(source::readMutations, getNextSequence());
-        // A session that waits for a load keeps no part of its range, or all sessions could hold one at once.
         rangeReader = null;
-        Integer entryCount = tryRead(() -> reader.readPage(Link.FRAME_BYTES));
+        needsLargeRange = false;
+        refusedBatchBytes = 0;
+        Integer entryCount = reader.isComplete(source.getLastSequence())
+                ? Integer.valueOf(0)
+                : tryRead(() -> reader.readPage(Link.FRAME_BYTES));
+        if (reader.hasLargeBodies() && !tryKeepLargeRange(reader)) {
+            return 0;
+        }
+        // Any other session that waits for a load keeps no part of its range, or all sessions could hold one at once.
         if (entryCount == null) {
             return 0;
         }
@@ -243,7 +300,38 @@ final class OutboundSession {
             return 0;
         }
         List<Mutation> range = tryRead(() -> BatchReader.closeBatch(source, reader.getMutations()));
-        return range == null ? 0 : sendRange(range);
+        return range == null ? 0 : sendRange(range, reader);
+    }
+
+    private boolean tryKeepLargeRange(RangeReader reader) {
+        if (!canKeepLargeRange()) {
+            needsLargeRange = true;
+            wasRefused = true;
+            return false;
+        }
+        if (context.largeRangeOwner != null) {
+            context.largeRangeOwner.rangeReader = null;
+        }
+        context.largeRangeOwner = this;
+        rangeReader = reader;
+        return true;
+    }
+
+    private boolean canKeepLargeRange() {
+        OutboundSession owner = context.largeRangeOwner;
+        return owner == null || owner == this || !owner.hasLargeRange();
+    }
+
+    private boolean hasLargeRange() {
+        return rangeReader != null
+                && rangeReader.hasLargeBodies()
+                && hasRange()
+                && !source.getControls().paused();
+    }
+
+    /** Returns whether part of the next range has been read. A rewind or a trim makes that part useless. */
+    private boolean hasRange() {
+        return rangeReader != null && rangeReader.getFirstSequence() == getNextSequence();
     }
 
     private <T> @Nullable T tryRead(Supplier<T> read) {
@@ -253,14 +341,21 @@ final class OutboundSession {
     }
 
     // A range commits as a whole, which delays the target's local writes, so one that saves little is sent in batches.
-    private int sendRange(List<Mutation> range) {
+    private int sendRange(List<Mutation> range, RangeReader reader) {
         var elided = new Message.Batch(partition, MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED));
-        long rangeBytes = MutationRanges.sumSizeBytes(range);
+        long rangeBytes = reader.getReadBytes()
+                + MutationRanges.sumSizeBytes(
+                        range.subList(reader.getMutations().size(), range.size()));
         if (rangeBytes - elided.sizeBytes() < rangeBytes / MIN_SAVING_DIVISOR
                 && rangeBytes > BatchReader.QUANTUM_BYTES) {
+            rangeReader = null;
             unelidedSequence = range.getLast().sequence();
             return sendNextBatch();
         }
+        if (!tryAdmitBatch(elided)) {
+            return 0;
+        }
+        rangeReader = null;
         if (elided.sizeBytes() > FragmentedMessage.FRAGMENT_BYTES) {
             long fragmentCount = Math.ceilDiv(elided.sizeBytes(), FragmentedMessage.FRAGMENT_BYTES);
             progressPerFragment = (int) (range.size() / fragmentCount / STEPS_PER_RANGE_ENTRY);
@@ -276,14 +371,14 @@ final class OutboundSession {
         return streaming && !source.getControls().paused() && !isObsolete() && !source.isLoading();
     }
 
-    private void sendMessage(Message.ToTarget message, long sizeBytes) {
+    private void sendMessage(Message.ToTarget message, long sizeBytes, boolean isReserved) {
         if (sizeBytes <= FragmentedMessage.FRAGMENT_BYTES) {
             link.addData(message);
             return;
         }
         fragmentedMessage = new FragmentedMessage(context.localSite, message);
-        fragmentedBytes = sizeBytes;
-        context.reservedBytes += sizeBytes;
+        fragmentedBytes = isReserved ? 0 : sizeBytes;
+        context.getBudget(fragmentedBytes).reserveBytes(fragmentedBytes);
         sendFragment(fragmentedMessage);
     }
 
@@ -297,7 +392,7 @@ final class OutboundSession {
     }
 
     private void releaseFragments() {
-        context.reservedBytes -= fragmentedBytes;
+        context.releaseMessage(fragmentedBytes);
         fragmentedBytes = 0;
         progressPerFragment = 0;
         fragmentedMessage = null;

@@ -81,7 +81,9 @@ final class SendQueue {
                 dataSessions.addFirst(session);
             }
             scheduleSession(session);
-            if (isReadingRange()) {
+            // A refused message took time to read and adds nothing to the frame.
+            if (isReadingRange() || session.wasRefused) {
+                session.wasRefused = false;
                 return;
             }
         }

@@ -125,6 +125,7 @@ public final class Sender {
             sweepAllStreams();
         }
         limiter.refillTokens(nowNanos);
+        context.reclaimBytes();
         // A random start keeps low partitions from always taking the capacity that acknowledgements free.
         int start = random.nextInt(streams.length);
         maintainStreams(start, streams.length, nowNanos);
@@ -206,6 +207,9 @@ public final class Sender {
             if (stream != null) {
                 // A status query cannot wait for a load.
                 stream.updateOldestEntry();
+                if (stream.getInactivityNanos(lastTickNanos) > MAX_QUEUE_NANOS) {
+                    stream.closeSessionIfBlocking();
+                }
                 activePartitions.set(partition);
                 siteBytesPerSecond = Math.max(
                         siteBytesPerSecond, stream.getSource().getControls().siteBytesPerSecond());

@@ -1,15 +1,14 @@
 package io.twinsite.replicator.sender;
 
 import io.twinsite.model.Site;
+import org.jspecify.annotations.Nullable;
 
 /** The accounting that all of a shard's outbound sessions share. */
 final class SenderContext {
-    /** Bounds the fragment buffers here and the uncommitted state that this shard causes at the targets. */
-    private static final long MAX_RESERVED_BYTES = 64 << 20;
+    private static final int MAX_MEDIUM_MESSAGE_BYTES = 2 << 20;
 
     final Site localSite;
     final DrainMonitor drainMonitor;
-    long reservedBytes;
 
     /** Measures the streams' work in log entries. Unlike {@link #sentCount}, it also advances within a range. */
     long progressCount;
@@ -17,12 +16,38 @@ final class SenderContext {
     long sentCount;
     long elidedCount;
 
+    /** The only session that may keep a range with large bodies between its turns. */
+    @Nullable
+    OutboundSession largeRangeOwner;
+
+    // Each size class has its own budget, so that a message never waits for the transfer of much larger ones.
+    private final SendBudget smallBudget = new SendBudget(64 << 20);
+    private final SendBudget mediumBudget = new SendBudget(16 << 20);
+    private final SendBudget largeBudget = new SendBudget(24 << 20);
+
     SenderContext(Site localSite, DrainMonitor drainMonitor) {
         this.localSite = localSite;
         this.drainMonitor = drainMonitor;
     }
 
-    boolean hasCapacity() {
-        return reservedBytes < MAX_RESERVED_BYTES;
+    SendBudget getBudget(long messageBytes) {
+        if (messageBytes <= FragmentedMessage.FRAGMENT_BYTES) {
+            return smallBudget;
+        }
+        return messageBytes <= MAX_MEDIUM_MESSAGE_BYTES ? mediumBudget : largeBudget;
+    }
+
+    boolean hasCapacity(long messageBytes) {
+        return getBudget(messageBytes).hasCapacity();
+    }
+
+    void releaseMessage(long messageBytes) {
+        getBudget(messageBytes).releaseBytes(messageBytes);
+    }
+
+    void reclaimBytes() {
+        smallBudget.reclaimBytes();
+        mediumBudget.reclaimBytes();
+        largeBudget.reclaimBytes();
     }
 }

@@ -108,6 +108,13 @@ final class StreamSender {
         }
     }
 
+    /** Gives up the messages in transit if other streams may be waiting for their memory. */
+    void closeSessionIfBlocking() {
+        if (session != null && session.isBlockingOthers()) {
+            closeSession();
+        }
+    }
+
     void scheduleSession() {
         if (session != null) {
             session.queue.scheduleSession(session);

@@ -22,11 +22,13 @@ public final class PartitionTargetStore implements TargetStore {
     private static final MetadataResult LOCKED = new MetadataResult.Locked();
     private static final MetadataResult NOT_FOUND = new MetadataResult.NotFound();
 
+    private final Partition partition;
     private final InboundStream stream;
     private final MissingBodies missingBodies;
     private final InboundAdmission admission;
 
     public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace) {
+        this.partition = partition;
         this.admission = new InboundAdmission(hasDiskSpace);
         this.stream = partition.getInboundStream();
         this.missingBodies = stream.getMissingBodies();
@@ -88,6 +90,16 @@ public final class PartitionTargetStore implements TargetStore {
     @Override
     public void applyEntry(Mutation entry) {
         stream.applyMutation(entry);
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return stream.getPendingBytes();
+    }
+
+    @Override
+    public void runAfterCommit(Runnable action) {
+        partition.runAfterCommit(action);
     }
 
     @Override

@@ -1,0 +1,15 @@
+# Large documents were never elided
+
+**Found by** an independent test of the cross-site logic. Thirty versions of one 8 MiB document took 104 s to converge on a
+link that carries the document in 4 s.
+
+**Cause.** A range closed at 8 MiB before elision, so it held one such write.
+
+**Fix.** `RangeReader` drops a body of 512 KiB or more when it reads the successor, and counts only what remains, up to the
+28 MiB that a range could already reach. One partition per shard reads such a range at a time.
+
+**Still open.** A range commits as one entry, so documents of one partition that alternate and together exceed 28 MiB are
+not elided. Neither are keys that repeat less often than every 4,096 writes of their partition. Both need a range that
+commits in parts. The disk budget still uses the old ranges, so it discards no body of 8 MiB or more.
+
+**Tests.** `StreamMemoryTest.elidesVersionsOfLargeDocuments`, and the expected failures beside it.
