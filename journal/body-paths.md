@@ -29,9 +29,8 @@ Lookups change nothing, so they parse large bodies on other threads.
 
 ## Lock queues
 
-A queued patch is charged to the drain budget with the body's size. The holder can still enlarge the body afterwards, so
-a patch that has outgrown its charge is refused when the rest of the queue could not land in time. The first version
-tested that after the scan: 1,000 patches behind a 16 MiB write then took 236 s to drain.
+A queued patch is charged to the drain budget with the body's size. The holder can still enlarge the body afterwards, and
+1,000 patches behind a 16 MiB write once took 236 s to drain. They are [evaluated on the locked document](losers-to-lock-holder.md).
 
 ## Verdicts
 

@@ -823,7 +823,7 @@ components:
         detected_at: { type: string }
         reason:
           type: string
-          enum: [other_site, lock_holder, recovery]
+          enum: [other_site, lock_holder, recovery, not_applicable]
           description: With `recovery`, a merge dropped the write, which may have been applied earlier.
         loser: { $ref: "#/components/schemas/Loser" }
         winner: { $ref: "#/components/schemas/Winner" }
@@ -838,6 +838,9 @@ components:
         body_pending: { type: boolean }
         flags: { type: integer, format: int64 }
         attributes: { type: object }
+        request:
+          type: object
+          description: Present only for a queued write without a resulting body. Holds its `operations` and the `error`.
     Winner:
       type: object
       properties:

@@ -19,7 +19,7 @@ interface Conflict {
   lost_at: string;
   detected_at: string;
   reason: string;
-  loser: RecordedWrite & { body_pending: boolean };
+  loser: RecordedWrite & { body_pending: boolean; request?: object };
   winner: RecordedWrite & { body_state?: string };
 }
 

@@ -10,6 +10,7 @@ import { decodeBase64 } from "./text.js";
 const REASON_DESCRIPTIONS = {
   other_site: "A concurrent write at the other site has a higher version.",
   lock_holder: "The write was queued behind a lock, and the lock holder wrote the document.",
+  not_applicable: "The write was accepted into a lock's queue, and then failed on the document that it met.",
   recovery: "A merge of the sites after a recovery dropped this version.",
 };
 
@@ -29,6 +30,9 @@ function decodeContent({ deleted, body_base64, flags, attributes }) {
 
 /** @param {Conflict["loser"]} loser */
 function describeMissingLoser(loser) {
+  if (loser.request) {
+    return `The loser has no resulting body. Its request was: ${JSON.stringify(loser.request)}`;
+  }
   return loser.body_pending
     ? "The loser's body has yet to cross the link."
     : "The loser's body was discarded, because an outage exceeded the backlog's disk budget.";

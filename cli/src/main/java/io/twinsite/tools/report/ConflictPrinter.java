@@ -86,6 +86,9 @@ public final class ConflictPrinter {
         if (loser.deleted()) {
             return "(the losing write was a delete)";
         }
+        if (loser.request() != null) {
+            return "(none: the edit could not be evaluated; --json shows its request)";
+        }
         if (loser.bodyBase64() == null) {
             return loser.bodyPending() ? "(still in transit)" : "(discarded to stay within the backlog's disk budget)";
         }

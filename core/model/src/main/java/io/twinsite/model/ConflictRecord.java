@@ -5,7 +5,7 @@ package io.twinsite.model;
  *
  * @param lostAt the site that rejected the write, which holds the only record
  * @param detectedMillis that site's wall time at the rejection
- * @param loserContent {@link Content#EMPTY} for a delete, or unless {@code bodyState} is {@code PRESENT}
+ * @param loserContent {@link Content#EMPTY} for a delete, or if {@code bodyState} is {@code PENDING} or {@code DISCARDED}
  * @param reason why the write lost
  * @param winnerVersion {@link Version#NONE} if the winner is a delete whose tombstone was purged
  */
@@ -28,6 +28,9 @@ public record ConflictRecord(
     /** Marks in the encoded body state that a {@link WinnerContent} ends the record, from {@link ClusterVersion#V2}. */
     private static final int WINNER_CONTENT_FLAG = 0x40;
 
+    /** Marks {@link Reason#NOT_APPLICABLE} in the encoded body state, from {@link ClusterVersion#V3}. */
+    private static final int NOT_APPLICABLE_FLAG = 0x20;
+
     /** Why a write lost. */
     public enum Reason {
         /** A concurrent write at the other site has a higher version (rule 3). */
@@ -35,14 +38,21 @@ public record ConflictRecord(
         /** The write waited behind a lock whose holder then wrote (rule 5). */
         LOCK_HOLDER,
         /** A merge dropped the write, which may have been applied earlier (rule 10). */
-        RECOVERY
+        RECOVERY,
+        /** A queued write was acknowledged, and then failed on the document that it met, which may have a lower version. */
+        NOT_APPLICABLE
     }
 
     /** Whether the record holds the loser's body (rule 9), with its stable code in disk and wire formats. */
     public enum BodyState {
         PRESENT(1),
         PENDING(2),
-        DISCARDED(3);
+        DISCARDED(3),
+        /**
+         * The write has no resulting body, and the record's body is its request as JSON. Only that body distinguishes the
+         * encoding from {@link #DISCARDED}, so every release reads it and none restores it.
+         */
+        NOT_EVALUATED(3);
 
         private final int code;
 
@@ -50,11 +60,11 @@ public record ConflictRecord(
             this.code = code;
         }
 
-        static BodyState fromCode(int code) {
+        static BodyState fromCode(int code, Content content) {
             return switch (code) {
                 case 1 -> PRESENT;
                 case 2 -> PENDING;
-                case 3 -> DISCARDED;
+                case 3 -> content.body().length == 0 ? DISCARDED : NOT_EVALUATED;
                 default -> throw new MalformedDataException("unknown conflict body state: code=" + code);
             };
         }
@@ -68,7 +78,9 @@ public record ConflictRecord(
         var loserVector = VersionVector.readFrom(reader);
         boolean loserDeleted = reader.readBoolean();
         int stateCode = reader.readByte();
-        var ordinaryReason = loserVersion.site() == lostAt ? Reason.LOCK_HOLDER : Reason.OTHER_SITE;
+        var loserContent = Content.readFrom(reader);
+        var localReason = (stateCode & NOT_APPLICABLE_FLAG) == 0 ? Reason.LOCK_HOLDER : Reason.NOT_APPLICABLE;
+        var ordinaryReason = loserVersion.site() == lostAt ? localReason : Reason.OTHER_SITE;
         return new ConflictRecord(
                 key,
                 lostAt,
@@ -76,8 +88,9 @@ public record ConflictRecord(
                 loserVersion,
                 loserVector,
                 loserDeleted,
-                BodyState.fromCode(stateCode & ~(RECOVERY_FLAG | WINNER_CONTENT_FLAG)),
-                Content.readFrom(reader),
+                BodyState.fromCode(
+                        stateCode & ~(RECOVERY_FLAG | WINNER_CONTENT_FLAG | NOT_APPLICABLE_FLAG), loserContent),
+                loserContent,
                 (stateCode & RECOVERY_FLAG) == 0 ? ordinaryReason : Reason.RECOVERY,
                 Version.readFrom(reader),
                 VersionVector.readFrom(reader),
@@ -94,6 +107,7 @@ public record ConflictRecord(
         writer.writeBoolean(loserDeleted);
         writer.writeByte(bodyState.code
                 | (reason == Reason.RECOVERY ? RECOVERY_FLAG : 0)
+                | (reason == Reason.NOT_APPLICABLE ? NOT_APPLICABLE_FLAG : 0)
                 | (hasWinnerContent ? WINNER_CONTENT_FLAG : 0));
         loserContent.writeTo(writer);
         winnerVersion.writeTo(writer);

@@ -36,6 +36,7 @@ class EncodingTest {
     @ParameterizedTest
     @EnumSource
     void encodesConflictRecord(ConflictRecord.BodyState bodyState) {
+        var content = bodyState == ConflictRecord.BodyState.DISCARDED ? Content.EMPTY : CONTENT;
         var conflict = new ConflictRecord(
                 KEY,
                 Site.WEST,
@@ -44,7 +45,7 @@ class EncodingTest {
                 new VersionVector(7, 0),
                 false,
                 bodyState,
-                CONTENT,
+                content,
                 ConflictRecord.Reason.RECOVERY,
                 VERSION,
                 VECTOR,
@@ -53,7 +54,7 @@ class EncodingTest {
         assertCodec(conflict, ConflictRecord::writeTo, ConflictRecord::readFrom);
         for (var winner : List.of(WinnerContent.of(CONTENT), WinnerContent.DELETED, WinnerContent.UNAVAILABLE)) {
             assertCodec(
-                    conflict.withContents(bodyState, CONTENT, winner),
+                    conflict.withContents(bodyState, content, winner),
                     ConflictRecord::writeTo,
                     ConflictRecord::readFrom);
         }

@@ -226,7 +226,11 @@ final class PartitionLeader {
         }
         var resourceLimits = context.getResourceLimits();
         // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
-        if (state.isRequestLimitReached() && !locks.isReleaseByHolder(request)) {
+        if (locks.isReleaseByHolder(request)) {
+            return resourceLimits.checkRelease(
+                    request instanceof Request.Write write ? transformer.estimateResultBytes(write) : 0);
+        }
+        if (state.isRequestLimitReached()) {
             return TOO_MANY_REQUESTS;
         }
         boolean addsData = request instanceof Request.Write || request instanceof Request.Lock;

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeName;
@@ -20,6 +23,7 @@ import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VerdictResult;
 import io.twinsite.protocol.http.VerdictResult.Verdict;
 import io.twinsite.protocol.http.WriteResult;
+import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.local.ManagedProcess;
@@ -136,6 +140,41 @@ class DocumentApiIT {
     }
 
     @Test
+    void queuedContentWriteLosesToLockHolder() {
+        String token = createLockedDocument("loaded");
+        var body = new ByteWriter();
+        body.writeByte(PartitionPage.FORMAT_VERSION);
+        new Content(0, Content.RAW, "stale".getBytes(UTF_8), Attributes.EMPTY.withAttribute("route", "1"))
+                .writeTo(body);
+        var request = ApiRequest.put(ApiPaths.CONTENT, "loaded").setBody(body.toByteArray());
+        var waitingWrite = CompletableFuture.supplyAsync(() -> east.sendRequest(request), Thread::startVirtualThread);
+        waitUntilQueued("loaded", 1);
+
+        east.fetchBytes(createPut("loaded").setHeader("Lock-Token", token).setBody("scan"));
+
+        assertThat(waitingWrite.join().statusCode()).isEqualTo(409);
+        assertThat(CLUSTER.getDocument("east", "loaded")).isEqualTo("scan");
+    }
+
+    @Test
+    void logsRequestOfAcknowledgedWriteThatFails() {
+        String token = createLockedDocument("held");
+        east.fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, "held").setHeader("Prefer", "respond-async"));
+        east.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "held", "hold")
+                .setHeader("Prefer", "respond-async")
+                .setBody("true"));
+
+        east.fetchBytes(ApiRequest.delete(ApiPaths.LOCK, "held").setHeader("Lock-Token", token));
+        waitUntilQueued("held", 0);
+
+        assertThat(explainKey("held").conflicts()).singleElement().satisfies(conflict -> {
+            assertThat(conflict.loser().attributes()).containsOnlyKeys("hold");
+            assertThat(conflict.loser().request().at("/operations/0/value").asText())
+                    .isEqualTo("true");
+        });
+    }
+
+    @Test
     void verdictIsPendingUntilRemoteLockIsReleased() {
         ApiClient west = CLUSTER.getClient("west");
         CLUSTER.putDocument("west", "dispatch", "initial");
@@ -236,6 +275,18 @@ class DocumentApiIT {
                     .asString(UTF_8)
                     .isEqualTo(key));
         }
+    }
+
+    private String createLockedDocument(String key) {
+        CLUSTER.putDocument("east", key, "initial");
+        return east.fetchJson(ApiRequest.post(ApiPaths.LOCK, key), LockResult.class)
+                .token();
+    }
+
+    private void waitUntilQueued(String key, int writeCount) {
+        Conditions.waitUntil(
+                "queued_write_count=" + writeCount,
+                () -> explainKey(key).sites().getFirst().queuedWriteCount() == writeCount);
     }
 
     private static ApiRequest createPut(String key) {

@@ -1,5 +1,6 @@
 package io.twinsite.protocol.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -13,16 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param id an opaque, URL-safe encoding of the key and the loser's version
  * @param lostAt the site that holds the record
  * @param detectedAt an RFC 3339 time
- * @param reason {@code other_site}, {@code lock_holder} or {@code recovery}
+ * @param reason {@code other_site}, {@code lock_holder}, {@code not_applicable} or {@code recovery}
  */
 public record ConflictJson(
         String id, String key, String lostAt, String detectedAt, String reason, Loser loser, Winner winner) {
     /**
      * The losing write.
      *
-     * @param bodyBase64 null if {@code bodyDiscarded} or {@code bodyPending}
+     * @param bodyBase64 null if {@code bodyDiscarded} or {@code bodyPending}, or if there is a {@code request}
      * @param bodyDiscarded whether the source dropped the body to stay within its backlog disk budget
      * @param bodyPending whether the body has yet to cross the link
+     * @param request the operations of a queued write that has no resulting body, and the error that says why
      */
     public record Loser(
             VersionJson version,
@@ -34,7 +36,10 @@ public record ConflictJson(
             long flags,
 
             @JsonDeserialize(contentUsing = AttributeValueDeserializer.class)
-            Map<String, JsonNode> attributes) {}
+            Map<String, JsonNode> attributes,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            JsonNode request) {}
 
     /**
      * The document when the loser was rejected. The timestamp is 0 for a purged delete.

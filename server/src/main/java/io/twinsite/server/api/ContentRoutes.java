@@ -8,11 +8,9 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Condition;
-import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
-import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.http.ApiPaths;
-import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.http.ApiException;
@@ -22,12 +20,10 @@ import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import java.util.List;
-import java.util.Set;
 
 /** The endpoint that replaces a document's body, flags and user attributes in one write. */
 final class ContentRoutes {
     private static final int MAX_REQUEST_BYTES = Limits.MAX_BODY_BYTES + Limits.MAX_ATTRIBUTE_BYTES + 64;
-    private static final int MAX_ATTEMPT_COUNT = 8;
 
     private final NodeServices services;
     private final DocumentGateway documents;
@@ -42,37 +38,16 @@ final class ContentRoutes {
                 .withMaxBodyBytes(MAX_REQUEST_BYTES));
     }
 
-    // The write names the attributes that it removes, so it is conditional on the document from which they were read.
     private ApiResponse putContent(ApiRequest request) {
         Key key = request.parameters().getKey();
         Content content = decodeContent(request.body());
         Condition condition = DocumentHeaders.findCondition(request).orElse(Condition.NONE);
-        for (int attemptCount = 1; ; attemptCount++) {
-            Response.Found current =
-                    documents.inspectKey(services.self().site(), key).found();
-            Request.Write write = ContentWrites.createWrite(
-                    key, content, current, services.storage().getClusterVersion());
-            if (!isImplied(condition, write.condition())) {
-                throw new ApiException(
-                        ProblemCode.PRECONDITION_FAILED, "the document fails the request's condition: key=" + key);
-            }
-            Response response = documents.executeRequest(write);
-            if (attemptCount == MAX_ATTEMPT_COUNT || !isFailedCondition(response)) {
-                return StoreResponses.toWriteResponse(response, true);
-            }
-        }
-    }
-
-    private static boolean isImplied(Condition requested, Condition actual) {
-        return requested.equals(Condition.NONE)
-                || requested.equals(actual)
-                || (requested.equals(Condition.EXISTS) && !actual.equals(Condition.ABSENT));
-    }
-
-    private static boolean isFailedCondition(Response response) {
-        return response instanceof Response.Failure failure
-                && Set.of(ErrorCode.EXISTS, ErrorCode.NOT_FOUND, ErrorCode.CAS_MISMATCH)
-                        .contains(failure.code());
+        Update update = ContentWrites.createReplacement(
+                content,
+                () -> documents.inspectKey(services.self().site(), key).found(),
+                services.storage().getClusterVersion());
+        return StoreResponses.toWriteResponse(
+                documents.executeRequest(new Request.Write(key, update, condition)), true);
     }
 
     private static Content decodeContent(byte[] body) {

@@ -12,6 +12,7 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.http.ApiException;
 import java.util.ArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the write that replaces a document's body, flags and user attributes at once. */
@@ -31,27 +32,38 @@ final class ContentWrites {
     /** Returns a write of {@code content} that requires the document to be still {@code current}. */
     static Request.Write createWrite(
             Key key, Content content, Response.@Nullable Found current, ClusterVersion clusterVersion) {
-        Condition condition = getUnchangedCondition(current);
-        Content currentContent = current == null || condition.equals(Condition.ABSENT)
-                ? ABSENT_CONTENT
-                : current.document().content();
-        return new Request.Write(key, createUpdate(content, currentContent, clusterVersion), condition);
+        return new Request.Write(
+                key, createReplacement(content, () -> current, clusterVersion), getUnchangedCondition(current));
     }
 
-    private static Update createUpdate(Content content, Content currentContent, ClusterVersion clusterVersion) {
+    /**
+     * Returns an update that needs no condition. Before cluster version 3 it removes the user attributes by name, so one
+     * that is added after {@code currentReader} has run stays.
+     */
+    static Update createReplacement(
+            Content content, Supplier<Response.@Nullable Found> currentReader, ClusterVersion clusterVersion) {
         if (content.userAttributes().equals(Attributes.EMPTY)) {
             return new Update.Put(content.flags(), content.body());
         }
+        var jsonByName = content.userAttributes().toMap();
         var edits = new ArrayList<AttributeEdit>();
-        currentContent
-                .userAttributes()
-                .toMap()
-                .keySet()
-                .forEach(name -> edits.add(AttributeEdit.ofRemove(quoteName(name))));
-        content.userAttributes()
-                .toMap()
-                .forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));
-        if (content.flags() == currentContent.flags()) {
+        jsonByName.forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));
+        if (clusterVersion.isActive(ClusterVersion.V3)) {
+            return new Update.Edit(edits, content.body(), false, content.flags(), /* clearsUserAttributes= */ true);
+        }
+        Response.Found current = currentReader.get();
+        Content currentContent =
+                current == null || current.document().metadata().deleted()
+                        ? ABSENT_CONTENT
+                        : current.document().content();
+        for (String name : currentContent.userAttributes().toMap().keySet()) {
+            if (!jsonByName.containsKey(name)) {
+                // The upsert lets the removal succeed even if another write has removed the attribute since.
+                edits.add(AttributeEdit.ofUpsert(quoteName(name), "0"));
+                edits.add(AttributeEdit.ofRemove(quoteName(name)));
+            }
+        }
+        if (content.flags() == currentContent.flags() && !clusterVersion.isActive(ClusterVersion.V2)) {
             return new Update.Edit(edits, content.body());
         }
         if (!clusterVersion.isActive(ClusterVersion.V2)) {

@@ -1,5 +1,9 @@
 package io.twinsite.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
@@ -45,7 +49,10 @@ public final class JsonViews {
                 bodyState == ConflictRecord.BodyState.DISCARDED,
                 bodyState == ConflictRecord.BodyState.PENDING,
                 Integer.toUnsignedLong(content.flags()),
-                ApiJson.toSingleLineAttributeValues(content.userAttributes()));
+                ApiJson.toSingleLineAttributeValues(content.userAttributes()),
+                bodyState == ConflictRecord.BodyState.NOT_EVALUATED
+                        ? JsonNodeFactory.instance.rawValueNode(new RawValue(new String(content.body(), UTF_8)))
+                        : null);
         var winner = toWinnerJson(conflict.winnerVersion(), conflict.winnerVector(), conflict.winnerContent());
         return new ConflictJson(
                 ConflictId.fromRecord(conflict).toString(),

@@ -74,7 +74,8 @@ record ResponseEncoder(
     }
 
     private KvFrame encodeWritten(Response.Written written, byte[] value) {
-        long timestamp = hasZeroToken ? 0 : written.version().timestamp();
+        long timestamp =
+                hasZeroToken || written.imported() ? 0 : written.version().timestamp();
         if (includeToken && !includeVector && timestamp == written.cas()) {
             return KvFrame.createCasTokenResponse(reply.opcode(), reply.opaque(), written.cas(), value);
         }

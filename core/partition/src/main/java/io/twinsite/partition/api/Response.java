@@ -19,8 +19,12 @@ public sealed interface Response {
         }
     }
 
-    /** A committed write or import, with the document's vector after it. */
-    record Written(Version version, long cas, VersionVector vector) implements Response {}
+    /** A committed write or import, with the document's vector after it. An import keeps the earlier {@code version}. */
+    record Written(Version version, long cas, VersionVector vector, boolean imported) implements Response {
+        public Written(Version version, long cas, VersionVector vector) {
+            this(version, cas, vector, false);
+        }
+    }
 
     /** A committed write that changed counters, with their new values. */
     record Counted(Written written, List<Counter> counters) implements Response {

@@ -10,6 +10,14 @@ public sealed interface Update {
         return !(this instanceof Put || this instanceof Delete);
     }
 
+    default List<AttributeEdit> listAttributeEdits() {
+        return switch (this) {
+            case Edit edit -> edit.edits();
+            case Patch patch -> patch.attributeEdits();
+            case Put _, Delete _, Increment _ -> List.of();
+        };
+    }
+
     /** Computes the new body from the current one when it is applied. Needs cluster version 2 to join a lock's queue. */
     sealed interface Transform extends Update {}
 
@@ -54,12 +62,19 @@ public sealed interface Update {
      * @param body the new body, or null to keep the current one
      * @param importOnly whether the edit fails with {@link ErrorCode#FORBIDDEN} unless it is an import (rule 6)
      * @param flags the flags of the new body, or null to keep the current ones; needs cluster version 2
+     * @param clearsUserAttributes whether all user attributes are removed before {@code edits}; needs cluster version 3
      */
     record Edit(
             List<AttributeEdit> edits,
             byte @Nullable [] body,
             boolean importOnly,
-            @Nullable Integer flags) implements Update {
+            @Nullable Integer flags,
+            boolean clearsUserAttributes)
+            implements Update {
+        public Edit(List<AttributeEdit> edits, byte @Nullable [] body, boolean importOnly, @Nullable Integer flags) {
+            this(edits, body, importOnly, flags, false);
+        }
+
         public Edit(List<AttributeEdit> edits, byte @Nullable [] body, boolean importOnly) {
             this(edits, body, importOnly, null);
         }

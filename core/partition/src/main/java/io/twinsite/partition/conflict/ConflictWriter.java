@@ -33,12 +33,13 @@ public final class ConflictWriter {
         return winners;
     }
 
-    /** Records a local write that loses to a lock holder's. Null {@code loserContent} means a delete. */
+    /** Records a local write from a lock's queue. Null {@code loserContent} means a delete. */
     public void recordLoss(
             Key key,
             Version loserVersion,
-            VersionVector loserVector,
+            ConflictRecord.BodyState bodyState,
             @Nullable Content loserContent,
+            ConflictRecord.Reason reason,
             Version winnerVersion,
             VersionVector winnerVector) {
         addRecord(new ConflictRecord(
@@ -46,11 +47,11 @@ public final class ConflictWriter {
                 state.getContext().getSite(),
                 state.getContext().getWallMillis(),
                 loserVersion,
-                loserVector,
+                winnerVector.withVersion(loserVersion),
                 loserContent == null,
-                ConflictRecord.BodyState.PRESENT,
+                bodyState,
                 loserContent == null ? Content.EMPTY : loserContent,
-                ConflictRecord.Reason.LOCK_HOLDER,
+                reason,
                 winnerVersion,
                 winnerVector,
                 WinnerContent.NOT_RECORDED));

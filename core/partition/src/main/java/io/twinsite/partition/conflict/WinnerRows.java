@@ -13,6 +13,7 @@ final class WinnerRows {
     private static final byte CONTENT = 0;
     private static final byte REFERENCE_COUNT = 1;
     private static final byte REPLACED_HOLDER = 2;
+    private static final byte LOCKED_CONTENT = 3;
 
     private WinnerRows() {}
 
@@ -26,8 +27,12 @@ final class WinnerRows {
 
     /** Returns the key of a lock holder's write that was replaced while queued writes may still lose to it. */
     static byte[] encodeHolderKey(Key key, Version version) {
-        byte[] id = ConflictKeys.encodeId(key, version);
-        return ByteBuffer.allocate(1 + id.length).put(REPLACED_HOLDER).put(id).array();
+        return encodeKey(REPLACED_HOLDER, key, version);
+    }
+
+    /** Returns the key of the content that the lock holder's write {@code holderVersion} replaced. */
+    static byte[] encodeLockedContentKey(Key key, Version holderVersion) {
+        return encodeKey(LOCKED_CONTENT, key, holderVersion);
     }
 
     static boolean isContentKey(byte[] rowKey) {
@@ -58,6 +63,11 @@ final class WinnerRows {
 
     static long decodeCount(byte @Nullable [] value) {
         return value == null ? 1 : ByteBuffer.wrap(value).getLong();
+    }
+
+    private static byte[] encodeKey(byte kind, Key key, Version version) {
+        byte[] id = ConflictKeys.encodeId(key, version);
+        return ByteBuffer.allocate(1 + id.length).put(kind).put(id).array();
     }
 
     private static byte[] encodeKey(byte kind, long winnerId) {

@@ -163,7 +163,7 @@ public final class WinnerStore {
                 state.getRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeHolderKey(key, version)));
     }
 
-    private WinnerContent readDocument(Key key, DocumentMetadata current) {
+    WinnerContent readDocument(Key key, DocumentMetadata current) {
         if (current.deleted()) {
             return WinnerContent.DELETED;
         }
@@ -178,7 +178,7 @@ public final class WinnerStore {
         }
     }
 
-    private void putContent(byte[] rowKey, WinnerContent content) {
+    void putContent(byte[] rowKey, WinnerContent content) {
         byte[] value = WinnerRows.encodeContent(content);
         int sizeBytes = value.length;
         state.putRecord(Table.CONFLICT_WINNERS, rowKey, value);

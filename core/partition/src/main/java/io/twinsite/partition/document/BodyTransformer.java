@@ -2,6 +2,7 @@ package io.twinsite.partition.document;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
@@ -47,7 +48,10 @@ public final class BodyTransformer {
         @Override
         public Request.Write getWrite() {
             return new Request.Write(
-                    write.key(), new Update.Patch(patch.attributeEdits(), patch.bodyEdits(), this), write.condition());
+                    write.key(),
+                    new Update.Patch(patch.attributeEdits(), patch.bodyEdits(), this),
+                    write.condition(),
+                    write.replyWhenQueued());
         }
     }
 
@@ -65,37 +69,63 @@ public final class BodyTransformer {
     /** Like {@link #estimateStoredBytes}, but decompresses a small body. */
     public int estimateBodyBytes(Key key) {
         int storedBytes = estimateStoredBytes(key);
-        byte[] body = storedBytes > BodyScan.STEP_BYTES
-                ? null
-                : readIfIntact(() -> readBody(key, documents.getMetadata(key)));
+        byte[] body = storedBytes > BodyScan.STEP_BYTES ? null : readIfIntact(() -> readBody(documents.getBase(key)));
         return body == null ? storedBytes : body.length;
+    }
+
+    /** Returns about the size of the body that {@code write} would log. */
+    public int estimateResultBytes(Request.Write write) {
+        return switch (write.update()) {
+            case Update.Put put -> put.body().length;
+            case Update.Edit edit when edit.needsOnlyMetadata() -> 0;
+            case Update.Edit edit -> edit.body() != null ? edit.body().length : estimateStoredBytes(write.key());
+            case Update.Patch patch -> patch.countBodyBytes() + estimateStoredBytes(write.key());
+            case Update.Delete _, Update.Increment _ -> 0;
+        };
     }
 
     /** Returns null unless {@code write} is a patch with a large input. */
     public @Nullable BodyScan startScan(Request.Write write) {
-        if (!(write.update() instanceof Update.Patch patch)
-                || estimateStoredBytes(write.key()) + patch.countBodyBytes() <= BodyScan.STEP_BYTES) {
-            return null;
-        }
-        return readIfIntact(() -> {
-            var current = documents.getMetadata(write.key());
-            var jsonPatch = new JsonPatch(readBody(write.key(), current), patch.bodyEdits());
-            return new Scan(write, patch, current.version(), jsonPatch);
-        });
+        return write.update() instanceof Update.Patch
+                ? readIfIntact(() -> startScan(write, documents.getBase(write.key())))
+                : null;
     }
 
-    Result transformBody(Key key, DocumentMetadata current, Update.Transform transform) throws RequestException {
+    /** Like {@link #startScan(Request.Write)}, for an evaluation on {@code base}. */
+    public @Nullable BodyScan startScan(Request.Write write, BaseDocument base) {
+        if (!(write.update() instanceof Update.Patch patch)) {
+            return null;
+        }
+        byte[] body = readBody(base);
+        return (body == null ? 0 : body.length) + patch.countBodyBytes() <= BodyScan.STEP_BYTES
+                ? null
+                : new Scan(write, patch, base.metadata().version(), new JsonPatch(body, patch.bodyEdits()));
+    }
+
+    /** Returns whether the evaluation of {@code write} would now parse a large input in one step. */
+    boolean needsScan(Request.Write write) {
+        return write.update() instanceof Update.Patch patch
+                && findScannedPatch(patch, documents.getMetadata(write.key())) == null
+                && estimateStoredBytes(write.key()) + patch.countBodyBytes() > BodyScan.STEP_BYTES;
+    }
+
+    Result transformBody(BaseDocument base, Update.Transform transform) throws RequestException {
         return switch (transform) {
-            case Update.Patch patch -> applyPatch(key, current, patch);
-            case Update.Increment increment -> applyIncrement(readBody(key, current), increment);
+            case Update.Patch patch -> applyPatch(base, patch);
+            case Update.Increment increment -> applyIncrement(readBody(base), increment);
         };
     }
 
-    private Result applyPatch(Key key, DocumentMetadata current, Update.Patch patch) throws RequestException {
-        JsonPatch jsonPatch =
-                patch.scan() instanceof Scan scan && scan.version().equals(current.version())
-                        ? scan.jsonPatch()
-                        : new JsonPatch(readBody(key, current), patch.bodyEdits());
+    private static @Nullable JsonPatch findScannedPatch(Update.Patch patch, DocumentMetadata metadata) {
+        return patch.scan() instanceof Scan scan && scan.version().equals(metadata.version()) ? scan.jsonPatch() : null;
+    }
+
+    private Result applyPatch(BaseDocument base, Update.Patch patch) throws RequestException {
+        var current = base.metadata();
+        JsonPatch jsonPatch = findScannedPatch(patch, current);
+        if (jsonPatch == null) {
+            jsonPatch = new JsonPatch(readBody(base), patch.bodyEdits());
+        }
         var counters = new ArrayList<Counter>();
         int editIndex = patch.attributeEdits().size();
         byte[] body;
@@ -109,7 +139,8 @@ public final class BodyTransformer {
             body = jsonPatch.toBytes();
         } catch (PathException exception) {
             // The attribute edits come first, so a failure among them is the one to report.
-            var userAttributes = documents.getUserAttributes(key, current);
+            var userAttributes =
+                    current.deleted() ? Attributes.EMPTY : base.content().get().userAttributes();
             new AttributeEditor(userAttributes, current.localAttributes(), 0).applyEdits(patch.attributeEdits());
             throw new RequestException(
                     new Response.Failure(exception.getCode(), String.valueOf(exception.getMessage()), editIndex));
@@ -147,10 +178,10 @@ public final class BodyTransformer {
                 ErrorCode.BODY_NOT_NUMBER, "the body is not an unsigned 64-bit integer: body_bytes=" + body.length);
     }
 
-    private byte @Nullable [] readBody(Key key, DocumentMetadata current) {
-        return current.deleted()
+    private byte @Nullable [] readBody(BaseDocument base) {
+        return base.metadata().deleted()
                 ? null
-                : state.getBodyDecoder().decodeContent(state.getContent(key)).body();
+                : state.getBodyDecoder().decodeContent(base.content().get()).body();
     }
 
     // The write meets the same damage, and reports it.

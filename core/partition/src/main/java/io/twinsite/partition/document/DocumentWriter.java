@@ -28,6 +28,11 @@ public final class DocumentWriter {
     private final LeaderState state;
     private final BooleanSupplier mayHaveLostCasValues;
 
+    /** Reading user attributes reads the body too, which consecutive imports of one document must not repeat. */
+    private @Nullable AttributeSize lastAttributeSize;
+
+    private record AttributeSize(Key key, Version version, int sizeBytes) {}
+
     /** {@code mayHaveLostCasValues} tests whether clients may have seen CAS values that the partition has forgotten. */
     public DocumentWriter(LeaderState state, BooleanSupplier mayHaveLostCasValues) {
         this.state = state;
@@ -68,9 +73,24 @@ public final class DocumentWriter {
                 : state.getContent(key).getSizeBytes();
     }
 
-    Attributes getUserAttributes(Key key, DocumentMetadata current) {
-        var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
-        return (document == null ? state.getContent(key) : document.content()).userAttributes();
+    int getUserAttributeBytes(Key key, DocumentMetadata current) {
+        var size = lastAttributeSize;
+        if (size == null || !size.key().equals(key) || !size.version().equals(current.version())) {
+            var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
+            var content = document == null ? state.getContent(key) : document.content();
+            size = new AttributeSize(
+                    key, current.version(), content.userAttributes().getSizeBytes());
+            lastAttributeSize = size;
+        }
+        return size.sizeBytes();
+    }
+
+    BaseDocument getBase(Key key) {
+        return getBase(key, getMetadata(key));
+    }
+
+    BaseDocument getBase(Key key, DocumentMetadata current) {
+        return new BaseDocument(current, () -> state.getContent(key));
     }
 
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */

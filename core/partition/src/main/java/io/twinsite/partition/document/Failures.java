@@ -33,7 +33,7 @@ public final class Failures {
         return new Failure(ErrorCode.NOT_LOCKED, "the document is not locked: key=" + key);
     }
 
-    static Failure ofLostToHolder(Key key, Version version) {
+    public static Failure ofLostToHolder(Key key, Version version) {
         return new Failure(
                 ErrorCode.LOST_TO_HOLDER,
                 "the write lost to the lock holder's write and is in the conflict log: key=" + key + ", timestamp="

@@ -1,6 +1,8 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -81,11 +83,34 @@ public final class LocalWriter {
         }
         long timestamp = Math.max(arrivalTimestamp, documents.getTimestampFloor(current) + 1);
         if (write.update() instanceof Update.Edit edit) {
-            return applyEdit(key, current, edit, timestamp);
+            return applyEdit(key, current, edit, write.condition(), timestamp);
         }
         return write.update() instanceof Update.Transform transform
-                ? applyTransform(key, current, transform, timestamp)
+                ? applyTransform(key, current, transform, write.condition(), timestamp)
                 : storeWrite(key, current, timestamp, createContent(write.update()), current.localAttributes());
+    }
+
+    /**
+     * Returns the failure that {@link #applyWrite} would now give {@code write}, whose condition is true. Has no effect on
+     * the document. Returns null for a success, and for a large patch that has not been scanned.
+     */
+    public @Nullable Failure findEvaluationFailure(Request.Write write) {
+        if (!write.update().keepsContent() || transformer.needsScan(write)) {
+            return null;
+        }
+        var base = documents.getBase(write.key());
+        try {
+            if (write.update() instanceof Update.Edit edit
+                    && edit.needsOnlyMetadata()
+                    && !base.metadata().deleted()) {
+                var _ = editLocalAttributes(write.key(), base.metadata(), edit, 0);
+            } else {
+                var _ = evaluateContent(write, base, 0);
+            }
+            return null;
+        } catch (RequestException exception) {
+            return exception.getFailure();
+        }
     }
 
     /**
@@ -101,26 +126,50 @@ public final class LocalWriter {
         };
     }
 
-    /** Logs {@code write}, at {@code timestamp}, as lost to the lock holder's write. */
-    public Response recordLoss(Request.Write write, long timestamp, Version winnerVersion, VersionVector winnerVector) {
-        var key = write.key();
+    /**
+     * Logs {@code write}, as {@code version}, as lost to the lock holder's write, and returns whether the record holds the
+     * write's result. Otherwise it holds the request.
+     *
+     * @param base the document that {@code write} would have met without the holder's write, or null if it is unknown
+     */
+    public boolean recordLoss(
+            Request.Write write,
+            @Nullable BaseDocument base,
+            Version version,
+            Version winnerVersion,
+            VersionVector winnerVector) {
         Content content;
+        var bodyState = ConflictRecord.BodyState.PRESENT;
         try {
-            Update update = write.update() instanceof Update.Transform transform
-                    ? transformer
-                            .transformBody(key, documents.getMetadata(key), transform)
-                            .edit()
-                    : write.update();
-            content = update instanceof Update.Edit edit
-                    ? evaluateEdit(key, documents.getMetadata(key), edit, timestamp)
-                            .content()
-                    : createContent(write.update());
+            content = evaluateLoser(write, base, version.timestamp());
         } catch (RequestException exception) {
-            return exception.getFailure();
+            content = RequestContents.createContent(
+                    write.update(), exception.getFailure().message());
+            bodyState = ConflictRecord.BodyState.NOT_EVALUATED;
         }
-        var version = new Version(timestamp, state.getContext().getSite());
-        conflicts.recordLoss(key, version, winnerVector.withVersion(version), content, winnerVersion, winnerVector);
-        return Failures.ofLostToHolder(key, version);
+        conflicts.recordLoss(
+                write.key(),
+                version,
+                bodyState,
+                content,
+                ConflictRecord.Reason.LOCK_HOLDER,
+                winnerVersion,
+                winnerVector);
+        return bodyState == ConflictRecord.BodyState.PRESENT;
+    }
+
+    /** Logs the request of {@code write}, as {@code version}, because it has met {@code failure} and no client waits. */
+    public void recordFailure(Request.Write write, Failure failure, Version version) {
+        var current = documents.getMetadata(write.key());
+        boolean canEncodeReason = state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
+        conflicts.recordLoss(
+                write.key(),
+                version,
+                ConflictRecord.BodyState.NOT_EVALUATED,
+                RequestContents.createContent(write.update(), failure.message()),
+                canEncodeReason ? ConflictRecord.Reason.NOT_APPLICABLE : ConflictRecord.Reason.LOCK_HOLDER,
+                current.version(),
+                current.vector());
     }
 
     /** Returns null if {@code condition} is true of {@code current}. */
@@ -174,6 +223,32 @@ public final class LocalWriter {
                 : null;
     }
 
+    private @Nullable Content evaluateLoser(Request.Write write, @Nullable BaseDocument base, long cas)
+            throws RequestException {
+        if (!write.update().keepsContent()) {
+            return createContent(write.update());
+        }
+        if (base == null) {
+            throw new RequestException(
+                    ErrorCode.NOT_FOUND,
+                    "the document before the lock holder's write is not retained: key=" + write.key());
+        }
+        // An edit of only local attributes loses only to a delete, and no content could show it.
+        if ((write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits())
+                || checkCondition(write.key(), write.condition(), base.metadata()) != null) {
+            throw new RequestException(Failures.ofNotFound(write.key()));
+        }
+        return evaluateContent(write, base, cas);
+    }
+
+    /** Requires that the update of {@code write} {@linkplain Update#keepsContent keeps content}. */
+    private Content evaluateContent(Request.Write write, BaseDocument base, long cas) throws RequestException {
+        var edit = write.update() instanceof Update.Transform transform
+                ? transformer.transformBody(base, transform).edit()
+                : (Update.Edit) write.update();
+        return evaluateEdit(write.key(), base, edit, write.condition(), cas).content();
+    }
+
     /** Returns the content of a put, or null for a delete. */
     private @Nullable Content createContent(Update update) {
         return update instanceof Update.Put put
@@ -190,22 +265,24 @@ public final class LocalWriter {
         return new Response.Written(version, metadata.cas(), metadata.vector());
     }
 
-    private Response applyTransform(Key key, DocumentMetadata current, Update.Transform transform, long timestamp) {
+    private Response applyTransform(
+            Key key, DocumentMetadata current, Update.Transform transform, Condition condition, long timestamp) {
         try {
-            var result = transformer.transformBody(key, current, transform);
-            return result.addCounters(applyEdit(key, current, result.edit(), timestamp));
+            var result = transformer.transformBody(documents.getBase(key, current), transform);
+            return result.addCounters(applyEdit(key, current, result.edit(), condition, timestamp));
         } catch (RequestException exception) {
             return exception.getFailure();
         }
     }
 
-    private Response applyEdit(Key key, DocumentMetadata current, Update.Edit edit, long timestamp) {
+    private Response applyEdit(
+            Key key, DocumentMetadata current, Update.Edit edit, Condition condition, long timestamp) {
         long cas = documents.getNextCas(current, timestamp);
         try {
             if (!current.deleted() && edit.needsOnlyMetadata()) {
                 return storeImport(key, current, cas, editLocalAttributes(key, current, edit, cas));
             }
-            var result = evaluateEdit(key, current, edit, cas);
+            var result = evaluateEdit(key, documents.getBase(key, current), edit, condition, cas);
             return result.isImport()
                     ? storeImport(key, current, cas, result.localAttributes())
                     : storeWrite(key, current, timestamp, result.content(), result.localAttributes());
@@ -224,7 +301,8 @@ public final class LocalWriter {
         editor.applyEdits(edit.edits());
         var localAttributes = editor.getLocalAttributes();
         if (!documents.isContentWithin(key, current, Limits.MAX_ATTRIBUTE_BYTES - localAttributes.getSizeBytes())) {
-            requireAttributeSize(documents.getUserAttributes(key, current), localAttributes);
+            int userBytes = documents.getUserAttributeBytes(key, current);
+            requireAttributeSize(userBytes + current.localAttributes().getSizeBytes(), userBytes, localAttributes);
         }
         return localAttributes;
     }
@@ -232,26 +310,40 @@ public final class LocalWriter {
     private Response storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
         var metadata = documents.writeImport(key, current, cas, localAttributes);
         state.getContext().countEvent(StoreCounter.IMPORTS);
-        return new Response.Written(metadata.version(), cas, metadata.vector());
+        return new Response.Written(metadata.version(), cas, metadata.vector(), /* imported= */ true);
     }
 
-    private EditResult evaluateEdit(Key key, DocumentMetadata current, Update.Edit edit, long cas)
+    private EditResult evaluateEdit(Key key, BaseDocument document, Update.Edit edit, Condition condition, long cas)
             throws RequestException {
-        var base = current.deleted() ? EMPTY_OBJECT : state.getContent(key);
+        var current = document.metadata();
+        if (current.deleted() && edit.needsOnlyMetadata()) {
+            // Creating the document would stream an empty body, and an import must beat no write (rule 6).
+            throw new RequestException(Failures.ofNotFound(key));
+        }
+        var base = current.deleted() ? EMPTY_OBJECT : document.content().get();
         byte[] body = edit.body();
+        // Only a CAS shows that the client knew the stored body. Without one, an identical body is a new write.
         boolean isImport = !current.deleted()
                 && edit.hasOnlyLocalEdits()
                 && (body == null
-                        || Arrays.equals(
-                                body, state.getBodyDecoder().decodeContent(base).body()));
+                        || (condition.kind() == Condition.Kind.CAS
+                                && Arrays.equals(
+                                        body,
+                                        state.getBodyDecoder()
+                                                .decodeContent(base)
+                                                .body())));
         if (edit.importOnly() && !isImport) {
             throw new RequestException(
                     ErrorCode.FORBIDDEN,
                     "an importer may change only the local attributes of an existing document: key=" + key);
         }
-        var editor = new AttributeEditor(base.userAttributes(), current.localAttributes(), cas);
+        var editor = new AttributeEditor(
+                edit.clearsUserAttributes() ? Attributes.EMPTY : base.userAttributes(), current.localAttributes(), cas);
         editor.applyEdits(edit.edits());
-        requireAttributeSize(editor.getUserAttributes(), editor.getLocalAttributes());
+        requireAttributeSize(
+                base.userAttributes().getSizeBytes() + current.localAttributes().getSizeBytes(),
+                editor.getUserAttributes().getSizeBytes(),
+                editor.getLocalAttributes());
         var content = body == null
                 ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
                 : bodyEncoder.encodeContent(
@@ -259,10 +351,15 @@ public final class LocalWriter {
         return new EditResult(content, editor.getLocalAttributes(), isImport);
     }
 
-    private static void requireAttributeSize(Attributes userAttributes, Attributes localAttributes)
+    // A replicated write can take the sum beyond the limit. The document then stays editable, with a limit for each
+    // kind.
+    private static void requireAttributeSize(int oldSumBytes, int userBytes, Attributes localAttributes)
             throws RequestException {
+        int localBytes = localAttributes.getSizeBytes();
         var failure = RequestValidator.validateAttributeSize(
-                (long) userAttributes.getSizeBytes() + localAttributes.getSizeBytes());
+                oldSumBytes > Limits.MAX_ATTRIBUTE_BYTES
+                        ? Math.max(userBytes, localBytes)
+                        : (long) userBytes + localBytes);
         if (failure != null) {
             throw new RequestException(failure);
         }

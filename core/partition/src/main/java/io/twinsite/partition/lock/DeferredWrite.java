@@ -16,7 +16,7 @@ sealed interface DeferredWrite {
         };
     }
 
-    /** Returns what the entry counts for in its queue's size, beyond its own encoding. See {@link PatchCosts}. */
+    /** Returns what the entry counts for in its queue's size, beyond its own encoding. See {@link RewriteCosts}. */
     default int chargedBytes() {
         return 0;
     }

@@ -24,6 +24,7 @@ final class DeferredWriteCodec {
     private static final int LOCAL_EDIT_WITH_FLAGS = 5;
     private static final int LOCAL_PATCH = 6;
     private static final int LOCAL_INCREMENT = 7;
+    private static final int LOCAL_CLEARING_EDIT = 8;
 
     // An element's index is its code in the disk format.
     private static final List<Condition.Kind> CONDITION_KINDS =
@@ -84,8 +85,9 @@ final class DeferredWriteCodec {
         Update update = switch (code) {
             case LOCAL_PUT -> new Update.Put(reader.readInt(), reader.readBytes());
             case LOCAL_DELETE -> new Update.Delete();
-            case LOCAL_EDIT -> readEdit(reader, null);
-            case LOCAL_EDIT_WITH_FLAGS -> readEdit(reader, reader.readInt());
+            case LOCAL_EDIT -> readEdit(reader, null, false);
+            case LOCAL_EDIT_WITH_FLAGS -> readEdit(reader, reader.readInt(), false);
+            case LOCAL_CLEARING_EDIT -> readEdit(reader, reader.readBoolean() ? reader.readInt() : null, true);
             case LOCAL_PATCH -> new Update.Patch(readAttributeEdits(reader), readBodyEdits(reader));
             case LOCAL_INCREMENT -> new Update.Increment(reader.readLong(), reader.readBoolean(), reader.readLong());
             default -> throw new MalformedDataException("unknown deferred write: code=" + code);
@@ -96,10 +98,6 @@ final class DeferredWriteCodec {
         var replyAddress = reader.hasRemaining() ? new ReplyAddress(reader.readVarInt(), reader.readLong()) : null;
         return new DeferredWrite.Local(
                 new Request.Write(key, update, condition), arrivalTimestamp, replyAddress, chargedBytes);
-    }
-
-    static boolean isPatch(byte[] value) {
-        return value.length > 0 && value[0] == LOCAL_PATCH;
     }
 
     private static void writeUpdate(DeferredWrite.Local local, ByteWriter writer) {
@@ -125,7 +123,13 @@ final class DeferredWriteCodec {
     }
 
     private static void writeEdit(Update.Edit update, ByteWriter writer) {
-        if (update.flags() == null) {
+        if (update.clearsUserAttributes()) {
+            writer.writeByte(LOCAL_CLEARING_EDIT);
+            writer.writeBoolean(update.flags() != null);
+            if (update.flags() != null) {
+                writer.writeInt(update.flags());
+            }
+        } else if (update.flags() == null) {
             writer.writeByte(LOCAL_EDIT);
         } else {
             writer.writeByte(LOCAL_EDIT_WITH_FLAGS);
@@ -193,8 +197,13 @@ final class DeferredWriteCodec {
         return valuesByCode.get(code);
     }
 
-    private static Update.Edit readEdit(ByteReader reader, @Nullable Integer flags) {
+    private static Update.Edit readEdit(ByteReader reader, @Nullable Integer flags, boolean clearsUserAttributes) {
         var edits = readAttributeEdits(reader);
-        return new Update.Edit(edits, reader.readBoolean() ? reader.readBytes() : null, reader.readBoolean(), flags);
+        return new Update.Edit(
+                edits,
+                reader.readBoolean() ? reader.readBytes() : null,
+                reader.readBoolean(),
+                flags,
+                clearsUserAttributes);
     }
 }

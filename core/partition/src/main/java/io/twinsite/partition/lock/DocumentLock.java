@@ -6,13 +6,15 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
-import io.twinsite.partition.api.BodyScan;
+import io.twinsite.model.Version;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.conflict.LoserBases;
 import io.twinsite.partition.document.Failures;
 import io.twinsite.partition.proposal.BatchTask;
+import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderClock;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
@@ -32,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one document that is locked or has a queue. */
 final class DocumentLock {
+    /** A batch ends once its effects reach this size, which a small entry may do by rewriting a large document. */
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private static final int MIN_LARGE_WRITE_BYTES = 16 << 10;
+
     private final LockServices services;
     private final LeaderState state;
     private final LeaderClock clock;
@@ -41,13 +48,12 @@ final class DocumentLock {
     private final WriteQueue queue;
     private final HeldMismatches heldMismatches;
     private final HolderContent holderContent;
+    private final LoserBases loserBases;
+    private final QueuedWriteApplier applier;
     private final BatchTask drainTask;
     private final PendingLoads loads = new PendingLoads();
     private TimerQueue.@Nullable Timer expiryTimer;
     private @Nullable QueuedLock queuedLock;
-
-    /** The scan for the patch at the head of the queue, while it is in progress. */
-    private @Nullable BodyScan headScan;
 
     /**
      * A lock request that waits for the entries before {@code position}. It is not replicated: after a failover no
@@ -66,6 +72,8 @@ final class DocumentLock {
         this.queue = new WriteQueue(state, key, lockRecord);
         this.heldMismatches = new HeldMismatches(state, services.replies());
         this.holderContent = new HolderContent(services, key, lockRecord);
+        this.loserBases = new LoserBases(state, services.winners(), key);
+        this.applier = new QueuedWriteApplier(services, key, lockRecord, loserBases);
         this.drainTask = new BatchTask(state, WorkClass.LOCK_DRAIN, this::drainBatch);
     }
 
@@ -137,15 +145,20 @@ final class DocumentLock {
     /** Applies the holder's write ahead of the queue and releases the lock. A failed write keeps the lock. */
     Response applyHolderWrite(Update update) {
         var before = services.documents().getMetadata(key);
-        long timestampFloor = services.documents().getTimestampFloor(before);
+        long timestampFloor = Math.max(services.documents().getTimestampFloor(before), lockRecord.reservedTimestamp);
         long timestamp =
                 Math.max(services.partitionClock().issueTimestamp(), timestampFloor + 1) + lockRecord.getQueueLength();
-        var response = services.localWriter().applyWrite(new Request.Write(key, update, Condition.NONE), timestamp);
+        Consumer<Version> contentRetainer = queue.mayHoldEdit() ? loserBases.readLockedContent(before) : _ -> {};
+        // For rule 6, the token counts as a CAS.
+        var condition = update.keepsContent() && !before.deleted() ? Condition.ofCas(before.cas()) : Condition.NONE;
+        var response = services.localWriter().applyWrite(new Request.Write(key, update, condition), timestamp);
         Response outcome = response instanceof Response.Counted counted ? counted.written() : response;
         if (outcome instanceof Response.Written written) {
             // An import leaves the version unchanged, and beats no write.
             if (written.version().isNewerThan(before.version())) {
                 holderContent.releaseContent();
+                contentRetainer.accept(written.version());
+                lockRecord.loserTimestamp = 0;
                 lockRecord.holderWrite = new HolderWrite(
                         lockRecord.headPosition,
                         lockRecord.tailPosition,
@@ -163,6 +176,7 @@ final class DocumentLock {
         var refusal = queue.addLocalWrite(
                 write,
                 services.partitionClock().issueTimestamp(),
+                services.documents().getMetadata(key),
                 services.localWriter().getTransformer(),
                 callback);
         if (refusal == null) {
@@ -180,7 +194,8 @@ final class DocumentLock {
 
     /** Limits the arrival times of the queued local writes to {@code timestamp}. */
     void capArrivalTimes(long timestamp) {
-        if (lockRecord.localWriteCount > 0) {
+        if (lockRecord.localWriteCount > 0 || lockRecord.reservedTimestamp > timestamp) {
+            lockRecord.reservedTimestamp = Math.min(lockRecord.reservedTimestamp, timestamp);
             var oldCap = lockRecord.arrivalCap;
             lockRecord.arrivalCap = new ArrivalCap(
                     lockRecord.tailPosition,
@@ -216,23 +231,23 @@ final class DocumentLock {
     }
 
     private boolean drainBatch(WorkQueue workQueue) {
-        if (canDrain()) {
-            var documents = state.getCommitted().getStorage().getDocuments();
-            if (loads.isLoading()
-                    || !loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
-                return true;
-            }
-            services.damageCheck().requireDrainable(key);
-            if (!services.winners().hasCapacityFor(key) || !holderContent.tryLoadContent(loads)) {
-                return true;
-            }
+        if (canDrain() && !tryPrepareBatch(workQueue)) {
+            return true;
         }
+        var resourceLimits = state.getContext().getResourceLimits();
+        long startBytes = resourceLimits.getPendingBytes();
         try {
             while (canDrain()
                     && workQueue.hasBudget()
+                    && resourceLimits.getPendingBytes() - startBytes < MAX_BATCH_BYTES
                     && services.winners().hasCapacityFor(key)
                     && tryPrepareHead(workQueue)) {
                 holderContent.applyHead(queue.removeHead(), this::applyDeferredWrite);
+                var holder = lockRecord.holderWrite;
+                if (holder != null && holder.endPosition() == lockRecord.headPosition) {
+                    loserBases.releaseLockedContent(holder.version());
+                    lockRecord.loserTimestamp = 0;
+                }
                 grantQueuedLockIfNext();
             }
         } catch (CorruptionException damage) {
@@ -242,27 +257,45 @@ final class DocumentLock {
         }
         queue.discardReadAhead();
         saveRecord();
+        long batchBytes = resourceLimits.getPendingBytes() - startBytes;
+        if (batchBytes >= MIN_LARGE_WRITE_BYTES) {
+            resourceLimits.addPendingDrainBytes(batchBytes);
+            state.addCommitListener(
+                    CommitListener.ofEitherOutcome(() -> resourceLimits.addPendingDrainBytes(-batchBytes)));
+        }
+        state.limitEntrySize();
         return canDrain();
+    }
+
+    /** Returns false while the document is being loaded, or the shard's drains hold too much uncommitted data. */
+    private boolean tryPrepareBatch(WorkQueue workQueue) {
+        var documents = state.getCommitted().getStorage().getDocuments();
+        int storedBytes = documents.estimateSizeBytes(key);
+        long meanEntryBytes = (lockRecord.queuedBytes + lockRecord.rewriteBytes) / lockRecord.getQueueLength();
+        if (storedBytes + meanEntryBytes >= MIN_LARGE_WRITE_BYTES
+                && !state.getContext().getResourceLimits().hasDrainCapacity()) {
+            return false;
+        }
+        if (!services.winners().hasCapacityFor(key)
+                || loads.isLoading()
+                || !loads.prepareBatch(() -> loads.loadDocument(documents, key, /* includesContent= */ true))) {
+            return false;
+        }
+        services.damageCheck().requireDrainable(key);
+        if (storedBytes >= MIN_LARGE_WRITE_BYTES) {
+            // That check has read the whole document. Work in proportion keeps the reads from dominating the drain.
+            workQueue.extendBudget(storedBytes / 4);
+        }
+        return holderContent.tryLoadContent(loads);
     }
 
     /** Reads the head and, for a patch, parses a large body. Returns false if that needs another batch. */
     private boolean tryPrepareHead(WorkQueue workQueue) {
-        if (headScan == null) {
-            if (!queue.tryReadHead(loads)) {
-                return false;
-            }
-            DeferredWrite.Local patch = queue.peekPatch();
-            if (patch != null && findLandingRefusal(patch, lockRecord.localWriteCount - 1) == null) {
-                headScan = services.localWriter().getTransformer().startScan(patch.write());
-            }
-        }
-        while (headScan != null && !headScan.runStep()) {
-            workQueue.consumeBudget(BodyScan.STEP_BYTES);
-            if (!workQueue.hasBudget()) {
-                return false;
-            }
-        }
-        return queue.tryReadHead(loads);
+        boolean isPrepared = applier.isScanning()
+                || (queue.tryReadHead(loads)
+                        && (!(queue.peekHead() instanceof DeferredWrite.Local local)
+                                || applier.tryPrepareWrite(local.write(), loads)));
+        return isPrepared && applier.tryCompleteScan(workQueue) && queue.tryReadHead(loads);
     }
 
     private void applyDeferredWrite(WriteQueue.Head head) {
@@ -272,48 +305,14 @@ final class DocumentLock {
             case DeferredWrite.Local local -> {
                 Response response = Replies.AMBIGUOUS;
                 try {
-                    response = applyDeferredLocalWrite(local, head.position());
+                    response = applier.applyWrite(local, head.position(), head.replyAddress() != null);
                 } finally {
-                    headScan = null;
                     if (head.replyAddress() != null) {
                         queue.getWaiters().sendAfterCommit(head.replyAddress(), local, response);
                     }
                 }
             }
         }
-    }
-
-    private Response applyDeferredLocalWrite(DeferredWrite.Local local, long position) {
-        var refusal = findLandingRefusal(local, lockRecord.localWriteCount);
-        if (refusal != null) {
-            return refusal;
-        }
-        Request.Write write = headScan == null ? local.write() : headScan.getWrite();
-        var holderWrite = lockRecord.holderWrite;
-        var cap = lockRecord.arrivalCap;
-        long arrivalTimestamp =
-                cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
-        if (holderWrite == null
-                || position >= holderWrite.endPosition()
-                || !services.localWriter().isBlindWrite(write)) {
-            try {
-                return services.localWriter().applyWrite(write, arrivalTimestamp);
-            } catch (DamagedDocumentException _) {
-                return services.damageCheck().createFailure(key);
-            }
-        }
-        long timestamp = cap == null
-                ? holderWrite.getLoserTimestamp(position, arrivalTimestamp)
-                : holderWrite.getCappedLoserTimestamp(position);
-        return services.localWriter().recordLoss(write, timestamp, holderWrite.version(), holderWrite.vector());
-    }
-
-    private Response.@Nullable Failure findLandingRefusal(DeferredWrite.Local local, long remainingWriteCount) {
-        if (local.chargedBytes() == 0) {
-            return null;
-        }
-        int bodyBytes = services.localWriter().getTransformer().estimateBodyBytes(key);
-        return PatchCosts.checkLanding(local.chargedBytes(), bodyBytes, remainingWriteCount);
     }
 
     private void grantQueuedLockIfNext() {

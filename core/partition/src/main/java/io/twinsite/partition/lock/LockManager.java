@@ -162,6 +162,10 @@ public final class LockManager {
     private void submitBlockedWrite(DocumentLock lock, Request.Write write, Consumer<Response> callback) {
         var failure = LocalWriter.checkCondition(
                 write.key(), write.condition(), services.documents().getMetadata(write.key()));
+        if (failure == null && lock.getRecord().localWriteCount == 0) {
+            // An earlier local write in the queue could create what this one needs.
+            failure = services.localWriter().findEvaluationFailure(write);
+        }
         if (failure == null || (failure.code() == ErrorCode.EXISTS && lock.mayHaveQueuedDelete())) {
             deferLocalWrite(lock, write, callback);
         } else if (failure.code() == ErrorCode.CAS_MISMATCH) {

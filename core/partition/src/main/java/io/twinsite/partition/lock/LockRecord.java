@@ -19,6 +19,8 @@ public final class LockRecord {
     /** Precedes the format version. A record of version 1 has neither, and starts with its token. */
     private static final long VERSION_MARKER = Condition.LOCK_SENTINEL;
 
+    private static final ArrivalCap NO_CAP = new ArrivalCap(0, 0);
+
     long token = NO_TOKEN;
     /** The elapsed-time clock's value at which the lock expires. */
     long expiryNanos;
@@ -38,6 +40,23 @@ public final class LockRecord {
 
     @Nullable
     ArrivalCap arrivalCap;
+
+    // The remaining fields end the encoding. A leader of an earlier release ignores them, and resets them to 0.
+
+    /** What the entries count for in the queue's size beyond {@link #queuedBytes}. See {@link RewriteCosts}. */
+    long rewriteBytes;
+
+    /** The size that the entries can give the body, or 0 if {@link #queuedBytes} is the bound. */
+    long maxBodyBytes;
+
+    /** The size that the entries can add to the attributes. */
+    long attributeGrowthBytes;
+
+    /** The timestamp of the last loser to {@link #holderWrite} whose record holds its result, or 0. */
+    long loserTimestamp;
+
+    /** The timestamp of the last entry that was logged as failed. The writes behind it must exceed it. */
+    long reservedTimestamp;
 
     /** Returns the committed record of {@code key}, or an empty one. */
     public static LockRecord readCommitted(AppliedState state, Key key) {
@@ -66,6 +85,16 @@ public final class LockRecord {
         }
         lockRecord.holderWrite = reader.hasRemaining() ? HolderWrite.readFrom(reader) : null;
         lockRecord.arrivalCap = reader.hasRemaining() ? ArrivalCap.readFrom(reader) : null;
+        if (NO_CAP.equals(lockRecord.arrivalCap)) {
+            lockRecord.arrivalCap = null;
+        }
+        if (reader.hasRemaining()) {
+            lockRecord.rewriteBytes = reader.readVarLong();
+            lockRecord.maxBodyBytes = reader.readVarLong();
+            lockRecord.attributeGrowthBytes = reader.readVarLong();
+            lockRecord.loserTimestamp = reader.readVarLong();
+            lockRecord.reservedTimestamp = reader.readVarLong();
+        }
         return lockRecord;
     }
 
@@ -85,11 +114,19 @@ public final class LockRecord {
             writer.writeVarLong(queuedBytes);
             writer.writeVarLong(deleteEndPosition);
         }
-        if (holderWrite != null || arrivalCap != null) {
+        boolean hasSuffix = hasQueueSummary && (rewriteBytes | maxBodyBytes | loserTimestamp | reservedTimestamp) != 0;
+        if (holderWrite != null || arrivalCap != null || hasSuffix) {
             Objects.requireNonNullElse(holderWrite, HolderWrite.NONE).writeTo(writer);
         }
-        if (arrivalCap != null) {
-            arrivalCap.writeTo(writer);
+        if (arrivalCap != null || hasSuffix) {
+            Objects.requireNonNullElse(arrivalCap, NO_CAP).writeTo(writer);
+        }
+        if (hasSuffix) {
+            writer.writeVarLong(rewriteBytes);
+            writer.writeVarLong(maxBodyBytes);
+            writer.writeVarLong(attributeGrowthBytes);
+            writer.writeVarLong(loserTimestamp);
+            writer.writeVarLong(reservedTimestamp);
         }
         return writer.toByteArray();
     }

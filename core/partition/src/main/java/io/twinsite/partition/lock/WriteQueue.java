@@ -1,6 +1,7 @@
 package io.twinsite.partition.lock;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.ErrorCode;
@@ -35,10 +36,16 @@ final class WriteQueue {
     private final Key key;
     private final LockRecord lockRecord;
     private final QueueWaiters waiters;
-    private final PatchCosts patchCosts = new PatchCosts();
+    private final RewriteCosts rewriteCosts;
 
     /** The encoded entries from the head on. An entry never changes while it is queued. */
     private final ArrayDeque<byte[]> readAheadValues = new ArrayDeque<>(0);
+
+    /** The decoded head, once {@link #tryReadHead} has read it in this batch. */
+    private @Nullable DeferredWrite decodedHead;
+
+    /** No entry at this position or later needs the document's content. */
+    private long editEndPosition;
 
     /** A removed entry; {@code replyAddress} is null if no client waits for it. */
     record Head(
@@ -49,6 +56,8 @@ final class WriteQueue {
         this.state = state;
         this.key = key;
         this.lockRecord = lockRecord;
+        this.rewriteCosts = new RewriteCosts(lockRecord);
+        this.editEndPosition = lockRecord.localWriteCount > 0 ? lockRecord.tailPosition : 0;
         this.waiters = new QueueWaiters(state);
         this.resourceLimits = state.getContext().getResourceLimits();
         resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos());
@@ -58,10 +67,15 @@ final class WriteQueue {
         return lockRecord.deleteEndPosition > lockRecord.headPosition;
     }
 
+    boolean mayHoldEdit() {
+        return editEndPosition > lockRecord.headPosition;
+    }
+
     /** Returns the refusal of a local write that exceeds a limit, or null if it is queued. */
     Response.@Nullable Failure addLocalWrite(
             Request.Write request,
             long arrivalTimestamp,
+            DocumentMetadata current,
             BodyTransformer transformer,
             @Nullable Consumer<Response> callback) {
         if (request.update() instanceof Update.Transform
@@ -69,9 +83,8 @@ final class WriteQueue {
             return new Response.Failure(
                     ErrorCode.OVERLOADED, "the document is locked, and queueing this write needs cluster_version=2");
         }
-        int chargedBytes = request.update() instanceof Update.Patch patch
-                ? patchCosts.estimateChargeBytes(transformer.estimateBodyBytes(key), patch.countBodyBytes())
-                : 0;
+        int chargedBytes = rewriteCosts.estimatePatchBytes(request, transformer);
+        int rewriteBytes = rewriteCosts.estimateRewriteBytes(request, current, transformer);
         var address = state.getContext().getDeferredReplies().allocateAddress();
         var write = new DeferredWrite.Local(
                 request,
@@ -80,11 +93,14 @@ final class WriteQueue {
                 chargedBytes);
         byte[] value = DeferredWriteCodec.encodeValue(write);
         var refusal = resourceLimits.checkDeferral(
-                lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes);
+                lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes + rewriteBytes);
         if (refusal != null) {
             return refusal;
         }
-        appendWrite(write, value);
+        appendWrite(write, value, rewriteBytes);
+        if (request.update().keepsContent()) {
+            editEndPosition = lockRecord.tailPosition;
+        }
         if (callback != null) {
             waiters.addWaiter(lockRecord.tailPosition - 1, address, write, callback);
         }
@@ -93,7 +109,7 @@ final class WriteQueue {
 
     void addMutation(Mutation mutation) {
         var write = new DeferredWrite.Replicated(mutation);
-        appendWrite(write, DeferredWriteCodec.encodeValue(write));
+        appendWrite(write, DeferredWriteCodec.encodeValue(write), 0);
     }
 
     QueueWaiters getWaiters() {
@@ -108,32 +124,32 @@ final class WriteQueue {
         return true;
     }
 
-    /** Returns the head that {@link #tryReadHead} has read if it is a patch, and otherwise null. */
-    DeferredWrite.@Nullable Local peekPatch() {
-        byte[] value = readAheadValues.element();
-        return DeferredWriteCodec.isPatch(value)
-                ? (DeferredWrite.Local) DeferredWriteCodec.decodeValue(key, value)
-                : null;
+    /** Returns the head that {@link #tryReadHead} has read. */
+    DeferredWrite peekHead() {
+        if (decodedHead == null) {
+            decodedHead = DeferredWriteCodec.decodeValue(key, readAheadValues.element());
+        }
+        return decodedHead;
     }
 
     Head removeHead() {
+        long oldDrainNanos = estimateDrainNanos();
+        var write = peekHead();
+        decodedHead = null;
         long position = lockRecord.headPosition++;
-        byte[] recordKey = DeferredWriteCodec.encodeKey(key, position);
-        byte[] value = readAheadValues.remove();
-        state.deleteRecord(Table.QUEUES, recordKey);
-        var write = DeferredWriteCodec.decodeValue(key, value);
-        int sizeBytes = value.length + write.chargedBytes();
+        state.deleteRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position));
+        int sizeBytes = readAheadValues.remove().length + write.chargedBytes();
         state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).consumeBudget(sizeBytes);
         updateCounts(write, -1, -sizeBytes);
-        if (lockRecord.getQueueLength() == 0) {
-            patchCosts.recordEmptyQueue();
-        }
+        rewriteCosts.removeEntry(position, write);
+        resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos() - oldDrainNanos);
         return new Head(position, write, waiters.removeWaiter(position, write));
     }
 
     /** Frees the entries that {@link #tryReadHead} has read ahead. Call it at the end of each batch. */
     void discardReadAhead() {
         readAheadValues.clear();
+        decodedHead = null;
     }
 
     /** Ends the leadership. The queued writes are applied under the next leader. */
@@ -142,7 +158,8 @@ final class WriteQueue {
         waiters.close();
     }
 
-    private void appendWrite(DeferredWrite write, byte[] value) {
+    private void appendWrite(DeferredWrite write, byte[] value, int rewriteBytes) {
+        long oldDrainNanos = estimateDrainNanos();
         long position = lockRecord.tailPosition++;
         if (write.isDelete()) {
             lockRecord.deleteEndPosition = lockRecord.tailPosition;
@@ -150,7 +167,8 @@ final class WriteQueue {
         state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, position), value);
         state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).extendBudget(value.length);
         updateCounts(write, 1, value.length + write.chargedBytes());
-        patchCosts.recordEntry(value.length, DeferredWriteCodec.isPatch(value));
+        rewriteCosts.addEntry(position, write, value.length, rewriteBytes);
+        resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos() - oldDrainNanos);
     }
 
     private byte[] readHead() {
@@ -186,13 +204,12 @@ final class WriteQueue {
     }
 
     private long estimateDrainNanos() {
-        return DrainBudget.estimateDrainNanos(lockRecord.getQueueLength(), lockRecord.queuedBytes);
+        return DrainBudget.estimateDrainNanos(
+                lockRecord.getQueueLength(), lockRecord.queuedBytes + lockRecord.rewriteBytes);
     }
 
     private void updateCounts(DeferredWrite write, int delta, int deltaBytes) {
-        long countedBytes = Math.max(deltaBytes, -lockRecord.queuedBytes);
-        lockRecord.queuedBytes += countedBytes;
-        resourceLimits.getDrainBudget().addDrainNanos(DrainBudget.estimateDrainNanos(delta, countedBytes));
+        lockRecord.queuedBytes = Math.max(0, lockRecord.queuedBytes + deltaBytes);
         state.addValue(HeaderField.DEFERRED_COUNT, delta);
         if (write instanceof DeferredWrite.Local) {
             lockRecord.localWriteCount += delta;

@@ -20,11 +20,15 @@ public final class ResourceLimits {
     /** A loser of a few bytes may copy a winner of 20 MiB, which no limit on requests or frames accounts for. */
     private static final long MAX_PENDING_WINNER_BYTES = 8 << 20;
 
+    /** A holder's write of up to this size is never refused: each needs a lock, and locks are. */
+    private static final int MAX_UNLIMITED_RELEASE_BYTES = 64 << 10;
+
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final DrainBudget drainBudget = new DrainBudget();
     private long pendingBytes;
     private long pendingWinnerBytes;
+    private long pendingDrainBytes;
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
@@ -58,6 +62,15 @@ public final class ResourceLimits {
 
     public void addPendingWinnerBytes(long deltaBytes) {
         pendingWinnerBytes += deltaBytes;
+    }
+
+    /** Returns whether the queue of a large document may add another batch to the uncommitted entries. */
+    public boolean hasDrainCapacity() {
+        return pendingDrainBytes < settings.maxPendingBytes() / 4;
+    }
+
+    public void addPendingDrainBytes(long deltaBytes) {
+        pendingDrainBytes += deltaBytes;
     }
 
     /** Counts the requests that wait for a commit or a read-index. Those from a lock's queue do not count. */
@@ -101,6 +114,12 @@ public final class ResourceLimits {
         return storage.isUnderPressure()
                 ? refuseOverload("writes arrive faster than the storage engine flushes them")
                 : checkRead();
+    }
+
+    /** Checks a holder's write or unlock that logs about {@code sizeBytes}. Other requests cannot use up its limit. */
+    public @Nullable Failure checkRelease(int sizeBytes) {
+        boolean hasCapacity = pendingBytes < 2 * settings.maxPendingBytes() && !storage.isUnderPressure();
+        return sizeBytes <= MAX_UNLIMITED_RELEASE_BYTES || hasCapacity ? null : checkWrite();
     }
 
     /** Checks a local write for a queue that holds {@code queuedWriteCount} others and drains in {@code queueNanos}. */

@@ -188,6 +188,34 @@ class AttributeTest {
     }
 
     @Test
+    void createsNoDocumentByImport() {
+        east.deleteDocument(KEY);
+
+        assertThat(List.of(Condition.NONE, Condition.ABSENT))
+                .map(condition ->
+                        east.executeRequest(createImport(KEY, null, condition)).getErrorCode())
+                .containsOnly(ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void keepsDocumentEditableAfterReplicationHasExceededAttributeLimit() {
+        var west = new TestSite(Site.WEST);
+        String json = "\"" + "x".repeat(40_000) + "\"";
+        TestStream.exchangeMutations(east, west);
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_local", json)));
+        west.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("user", json)));
+        TestStream.exchangeMutations(east, west);
+
+        east.executeRequest(createImport(KEY, null, Condition.EXISTS)).getWritten();
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("dock", "1")))
+                .getWritten();
+
+        assertThat(east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_more", json)))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
     void limitsTotalAttributeSize() {
         String json = "\"" + "x".repeat(40_000) + "\"";
         east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_local", json)));

@@ -175,22 +175,40 @@ class BodyTransformTest {
     }
 
     @Test
-    void refusesQueuedPatchesThatCannotLandInTimeAfterBodyHasGrown() {
+    void logsEveryQueuedPatchWithoutParsingHoldersLargeBody() {
         east.putDocument(KEY, "{}");
         long token = east.lockDocument(KEY);
         List<Reply> replies = submitPatches(1000);
 
-        // The patches that are evaluated fail, because the body is an array.
-        east.executeRequest(createPut(KEY, "[" + createBody(16 << 20) + "]", Condition.ofCas(token)));
+        east.executeRequest(createPut(KEY, createBody(16 << 20), Condition.ofCas(token)));
+        east.runFor(Duration.ofSeconds(1));
 
-        assertThat(replies.subList(0, 980)).map(Reply::getErrorCode).containsOnly(ErrorCode.OVERLOADED);
-        assertThat(replies.getLast().getErrorCode()).isEqualTo(ErrorCode.PATH_MISMATCH);
-        // One scan of the body counts as about 4,400 items, so the refused patches were not scanned.
+        assertThat(replies).map(Reply::getErrorCode).containsOnly(ErrorCode.LOST_TO_HOLDER);
+        assertThat(east.getStatus().conflictsLost()).isEqualTo(1000);
+        // One scan of the body counts as about 4,400 items.
         assertThat(east.getContext()
                         .getScheduler()
                         .getQueue(WorkClass.LOCK_DRAIN)
                         .getTotalItemCount())
-                .isBetween(20_000L, 100_000L);
+                .isLessThan(20_000L);
+    }
+
+    @Test
+    void treatsPatchThatKeepsBodyAsImportOnlyWithCas() {
+        var original = east.putDocument(KEY, "{\"dock\":1}");
+        var patch = new Update.Patch(
+                List.of(AttributeEdit.ofUpsert("_scanner", "4")),
+                List.of(new BodyEdit(Operation.UPSERT, "dock", toBytes("1"), false)));
+
+        var blind = east.executeRequest(new Request.Write(KEY, patch, Condition.EXISTS))
+                .getWritten();
+        var conditional = east.executeRequest(new Request.Write(KEY, patch, Condition.ofCas(blind.cas())))
+                .getWritten();
+
+        assertThat(blind.version().isNewerThan(original.version())).isTrue();
+        assertThat(conditional.version()).isEqualTo(blind.version());
+        assertThat(east.getStatus().lastSequence()).isEqualTo(2);
+        assertThat(List.of(blind.imported(), conditional.imported())).containsExactly(false, true);
     }
 
     @Test

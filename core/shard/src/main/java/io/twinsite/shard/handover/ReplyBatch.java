@@ -27,6 +27,15 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             replies.add(new Reply(reader.readLong(), readResponse(reader)));
         }
+        while (reader.hasRemaining()) {
+            int index = reader.readVarInt();
+            if (index >= replies.size()) {
+                throw new MalformedDataException(
+                        "an import has no reply: index=%d, reply_count=%d".formatted(index, replies.size()));
+            }
+            Reply reply = replies.get(index);
+            replies.set(index, new Reply(reply.waiterId(), markImported(reply.response())));
+        }
         return new ReplyBatch(id, partition, replies);
     }
 
@@ -40,7 +49,29 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
             writer.writeLong(reply.waiterId());
             writeResponse(reply.response(), writer);
         }
+        // The indexes of the imports follow the replies, where an earlier release ignores them.
+        for (int index = 0; index < replies.size(); index++) {
+            if (isImported(replies.get(index).response())) {
+                writer.writeVarLong(index);
+            }
+        }
         return writer.toByteArray();
+    }
+
+    private static boolean isImported(Response response) {
+        return response instanceof Response.Counted counted
+                ? counted.written().imported()
+                : response instanceof Response.Written written && written.imported();
+    }
+
+    private static Response markImported(Response response) {
+        return switch (response) {
+            case Response.Written written ->
+                new Response.Written(written.version(), written.cas(), written.vector(), /* imported= */ true);
+            case Response.Counted counted ->
+                new Response.Counted((Response.Written) markImported(counted.written()), counted.counters());
+            default -> response;
+        };
     }
 
     private static void writeResponse(Response response, ByteWriter writer) {

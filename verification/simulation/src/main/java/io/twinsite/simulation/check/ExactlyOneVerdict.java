@@ -73,7 +73,9 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
     }
 
     private void checkRecord(Site site, ConflictRecord conflict) {
-        boolean hasWinner = conflict.winnerVersion().isNewerThan(conflict.loserVersion())
+        // A queued edit that fails without a client is logged beside the document that it met.
+        boolean isFailedEdit = conflict.bodyState() == ConflictRecord.BodyState.NOT_EVALUATED;
+        boolean hasWinner = (isFailedEdit || conflict.winnerVersion().isNewerThan(conflict.loserVersion()))
                 && history.getDocument(site, conflict.key()).findWriteIndex(conflict.winnerVersion()) > 0;
         Violation.checkThat(hasWinner, "P3: a record names no newer, stored winner", conflict);
         checkWinnerContent(conflict);
@@ -90,7 +92,7 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
                 conflict.loserContent().equals(write.content())
                         && conflict.loserDeleted() == write.kind().isTombstone();
             case DISCARDED -> cluster.getSettings().mayDiscardBodies();
-            case PENDING -> false;
+            case PENDING, NOT_EVALUATED -> false;
         };
         Violation.checkThat(hasBody, "P3: a record lacks the loser's body", conflict, write);
         cluster.getScheduler()

@@ -1,0 +1,45 @@
+package io.twinsite.partition.conflict;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
+import io.twinsite.model.Version;
+import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.Table;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Provides the contents on which the edits that lose to a lock holder are evaluated: the document as it was while
+ * locked, and then each loser's result. Before cluster version 2 it retains no content.
+ */
+public record LoserBases(LeaderState state, WinnerStore winners, Key key) {
+    /** Reads the document, and returns an action that retains it once the holder's write has the given version. */
+    public Consumer<Version> readLockedContent(DocumentMetadata current) {
+        if (!winners.isEnabled()) {
+            return _ -> {};
+        }
+        WinnerContent content = winners.readDocument(key, current);
+        return holderVersion -> winners.putContent(WinnerRows.encodeLockedContentKey(key, holderVersion), content);
+    }
+
+    /** Returns the result of {@code previousLoser}, or the retained content if that is null or its record is purged. */
+    public WinnerContent readBase(Version holderVersion, @Nullable Version previousLoser) {
+        byte[] value = previousLoser == null
+                ? null
+                : state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(key, previousLoser));
+        if (value != null) {
+            ConflictRecord conflict = StoredConflict.decode(value).conflict();
+            return conflict.loserDeleted() ? WinnerContent.DELETED : WinnerContent.of(conflict.loserContent());
+        }
+        return WinnerRows.decodeContent(
+                state.getRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeLockedContentKey(key, holderVersion)));
+    }
+
+    public void releaseLockedContent(Version holderVersion) {
+        if (winners.isEnabled()) {
+            state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeLockedContentKey(key, holderVersion));
+        }
+    }
+}

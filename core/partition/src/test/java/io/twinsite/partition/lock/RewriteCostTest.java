@@ -1,0 +1,143 @@
+package io.twinsite.partition.lock;
+
+import static io.twinsite.partition.testing.Requests.createEdit;
+import static io.twinsite.partition.testing.Requests.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.shard.DrainBudget;
+import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.EntryCodec;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.PartitionHeader;
+import io.twinsite.partition.state.Table;
+import io.twinsite.partition.testing.TestSite;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import org.assertj.core.data.Offset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small queued writes that rewrite a large body or large attributes. */
+class RewriteCostTest {
+    private static final Key KEY = Key.of("pallet-7");
+    private static final String LARGE_BODY = "x".repeat(1 << 20);
+
+    private final TestSite east = new TestSite(Site.EAST);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargesAttributeEditsForStoredOrQueuedBodyAcrossFailover(boolean isBodyQueued) {
+        east.putDocument(KEY, isBodyQueued ? "{}" : LARGE_BODY);
+        east.lockDocument(KEY);
+        east.executeRequest(createPut(KEY, isBodyQueued ? LARGE_BODY : "{}"));
+        long admittedCount = queueEdits("scan", 300);
+
+        east.failOver(0);
+        east.runFor(Duration.ofSeconds(2));
+        admittedCount += queueEdits("scan", 300);
+
+        assertThat(admittedCount).isCloseTo(countWritesWithinBudget(LARGE_BODY.length()), Offset.offset(2L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargesImportsForStoredOrQueuedLocalAttributes(boolean isAttributeQueued) {
+        var largeEdit = createEdit(KEY, AttributeEdit.ofUpsert("_import", "\"" + "x".repeat(60_000) + "\""));
+        east.putDocument(KEY, "{}");
+        east.executeRequest(isAttributeQueued ? new Request.Lock(KEY, 30_000) : largeEdit);
+        east.executeRequest(isAttributeQueued ? largeEdit : new Request.Lock(KEY, 30_000));
+
+        assertThat(queueEdits("_seen", 10_000)).isCloseTo(countWritesWithinBudget(60_000), Offset.offset(20L));
+    }
+
+    @Test
+    void drainsUnchargedQueueOfEarlierReleaseWithinMemoryLimit() {
+        east.putDocument(KEY, LARGE_BODY);
+        storeUnchargedQueue(80);
+        long maxPendingBytes = 0;
+
+        for (int turn = 0; turn < 1000 && east.getStatus().deferredCount() > 0; turn++) {
+            east.getContext().flush();
+            maxPendingBytes = Math.max(
+                    maxPendingBytes, east.getContext().getResourceLimits().getPendingBytes());
+            east.commitEntries(Integer.MAX_VALUE);
+        }
+
+        assertThat(maxPendingBytes).isLessThan(TestSite.SETTINGS.maxPendingBytes() / 2);
+        assertThat(east.getDocument(KEY).document().content().userAttributes().findJson("scan"))
+                .isEqualTo("79");
+    }
+
+    @Test
+    void readsLargeBodyRarelyWhileImportsDrain() {
+        east.putDocument(KEY, LARGE_BODY);
+        east.flushEngines();
+        long token = east.lockDocument(KEY);
+        assertThat(queueEdits("_seen", 2000)).isEqualTo(2000);
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        // Each read allocates a copy of the body.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200L * LARGE_BODY.length());
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_seen")).isEqualTo("1999");
+    }
+
+    @Test
+    void returnsEveryChargeWhenQueueHasDrained() {
+        east.putDocument(KEY, LARGE_BODY);
+        long token = east.lockDocument(KEY);
+        queueEdits("scan", 10);
+        east.failOver(0);
+        queueEdits("scan", 10);
+        east.executeRequest(new Request.Unlock(KEY, token));
+        east.runFor(Duration.ofSeconds(1));
+        east.lockDocument(KEY);
+
+        assertThat(queueEdits("scan", 400)).isCloseTo(countWritesWithinBudget(LARGE_BODY.length()), Offset.offset(2L));
+    }
+
+    /** Commits the records that release 0.2.0 wrote for an ended lock's attribute edits, and elects a leader on them. */
+    private void storeUnchargedQueue(int editCount) {
+        var lockRecord = new LockRecord();
+        var effects = new ArrayList<Effect>();
+        for (int index = 0; index < editCount; index++) {
+            var write = createEdit(KEY, AttributeEdit.ofUpsert("scan", Integer.toString(index)));
+            byte[] value = DeferredWriteCodec.encodeValue(new DeferredWrite.Local(write, 0, null, 0));
+            effects.add(new Effect.SetRecord(Table.QUEUES.getId(), DeferredWriteCodec.encodeKey(KEY, index), value));
+            lockRecord.queuedBytes += value.length;
+        }
+        lockRecord.tailPosition = editCount;
+        lockRecord.localWriteCount = editCount;
+        effects.add(new Effect.SetRecord(
+                Table.LOCKS.getId(), KEY.getBytes(), lockRecord.encode(new ClusterVersion(ClusterVersion.V2))));
+        var header = new PartitionHeader();
+        header.addValue(HeaderField.DEFERRED_COUNT, editCount);
+        var writer = new ByteWriter();
+        EntryCodec.writeEntry(ClusterVersion.V2, new PartitionHeader(), header, effects, writer);
+        east.getLog().propose(writer.toByteArray());
+        east.failOver(1);
+    }
+
+    private static long countWritesWithinBudget(int sizeBytes) {
+        return DrainBudget.MAX_DRAIN_TIME.toNanos() / DrainBudget.estimateDrainNanos(1, sizeBytes);
+    }
+
+    /** Returns how many of the edits the queue admits. */
+    private long queueEdits(String name, int editCount) {
+        long oldCount = east.getStatus().deferredCount();
+        for (int index = 0; index < editCount; index++) {
+            east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert(name, Integer.toString(index))));
+        }
+        return east.getStatus().deferredCount() - oldCount;
+    }
+}
