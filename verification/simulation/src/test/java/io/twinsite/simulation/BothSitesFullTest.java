@@ -17,6 +17,7 @@ import io.twinsite.raft.RaftSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,8 +52,28 @@ class BothSitesFullTest {
     @Test
     void deletesAtOneSiteResumeSitesThatAreBothBelowHalfOfReserve() {
         // The link is scaled like 100 MB/s beside a reserve of 768 MiB.
-        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
-        var healLink = fillBothSites(Integer.MAX_VALUE, reserveBytes / 2 - 1, reserveBytes / 8);
+        resumeByDeletes(SimulatedVolume.RESERVE.reserveBytes() / 8);
+    }
+
+    /** A flush that finds no space cannot commit the trims that would free some. About every second schedule shows it. */
+    @Test
+    @ExpectedFailure(messagePattern = "the scenario does not end|deferredCount=")
+    void deletesAtOneSiteResumeBothSitesOverFastLink() {
+        for (int scheduleIndex = 0; scheduleIndex < 24; scheduleIndex++) {
+            var test = new BothSitesFullTest();
+            test.scheduler.getRandom().nextBytes(new byte[Long.BYTES * scheduleIndex]);
+            test.scenario.beforeEach(null);
+            try {
+                test.resumeByDeletes(SimulatedVolume.RESERVE.reserveBytes());
+            } finally {
+                test.scenario.afterEach(null);
+            }
+        }
+    }
+
+    private void resumeByDeletes(long linkBytesPerSecond) {
+        var healLink =
+                fillBothSites(Integer.MAX_VALUE, SimulatedVolume.RESERVE.reserveBytes() / 2 - 1, linkBytesPerSecond);
         healLink.run();
         scheduler.runFor(Duration.ofSeconds(30));
         assertThat(scenario.getDocument(EAST, WEST.getId() + 2 * (nextKeyIndex - 2)))

@@ -10,9 +10,10 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.DamagedPartitionException;
-import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * clients never got an answer, so the checkers need not search for a possible order.
  */
 final class CommitHistory implements Invariant {
+    private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final Map<GroupId, Positions> positionsByGroup = new HashMap<>();
     private final Map<DocumentId, DocumentHistory> documents = new LinkedHashMap<>();
-    private final Set<Site> sitesWithDisaster = EnumSet.noneOf(Site.class);
+    private final Set<GroupId> groupsWithDisaster = new HashSet<>();
     private @Nullable Disaster latestDisaster;
     private long disasterNanos;
 
@@ -37,13 +39,14 @@ final class CommitHistory implements Invariant {
         long streamSequence;
     }
 
-    CommitHistory(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    CommitHistory(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
     }
 
     void recordDisaster(Disaster disaster) {
         latestDisaster = disaster;
-        sitesWithDisaster.add(disaster.site());
+        groupsWithDisaster.addAll(disaster.groups());
         disasterNanos = scheduler.getNowNanos();
     }
 
@@ -56,9 +59,17 @@ final class CommitHistory implements Invariant {
         return latestDisaster != null && latestDisaster.kind() == kind;
     }
 
-    /** Returns whether {@code site} has never gone backward; only then is its history recorded. */
-    boolean isIntact(Site site) {
-        return !sitesWithDisaster.contains(site);
+    /** Returns whether {@code group} has never gone backward; only then is its history recorded. */
+    boolean isIntact(GroupId group) {
+        return !groupsWithDisaster.contains(group);
+    }
+
+    boolean isIntact(Site site, Key key) {
+        return isIntact(cluster.getGroup(site, key));
+    }
+
+    boolean isIntactAtBothSites(Key key) {
+        return isIntact(Site.EAST, key) && isIntact(Site.WEST, key);
     }
 
     boolean areBothSitesIntact() {
@@ -85,7 +96,7 @@ final class CommitHistory implements Invariant {
     @Override
     public void onEntriesApplied(Replica replica) {
         var site = replica.group().site();
-        if (!isIntact(site)) {
+        if (!isIntact(replica.group())) {
             return;
         }
         var positions = positionsByGroup.computeIfAbsent(replica.group(), _ -> new Positions());

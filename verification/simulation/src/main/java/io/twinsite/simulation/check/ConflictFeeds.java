@@ -54,7 +54,7 @@ final class ConflictFeeds implements Invariant {
 
     private List<GroupId> listIntactGroups() {
         return cluster.getGroups().stream()
-                .filter(group -> history.isIntact(group.site()))
+                .filter(group -> history.isIntact(group))
                 .toList();
     }
 

@@ -41,7 +41,7 @@ final class Convergence implements Invariant {
                     document.equals(peerDocument), "P5: the sites differ", id, document, String.valueOf(peerDocument));
         });
         history.listDocumentIds().stream()
-                .filter(id -> history.isIntact(id.site()))
+                .filter(id -> history.isIntact(id.site(), id.key()))
                 .forEach(id -> checkFinalState(id, documents.get(id)));
     }
 

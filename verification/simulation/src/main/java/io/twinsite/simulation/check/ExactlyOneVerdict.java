@@ -13,11 +13,13 @@ import java.util.List;
 record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implements Invariant {
     @Override
     public void onQuiescence() {
-        if (!history.areBothSitesIntact()) {
-            return;
-        }
-        history.listDocumentIds().forEach(this::checkVerdicts);
+        history.listDocumentIds().stream()
+                .filter(id -> history.isIntactAtBothSites(id.key()))
+                .forEach(this::checkVerdicts);
         for (var group : cluster.getGroups()) {
+            if (!history.isIntact(group) || !history.isIntact(group.getPeer())) {
+                continue;
+            }
             var leader = cluster.findLeader(group).orElseThrow();
             var conflicts = leader.listConflicts();
             var status = leader.getQueries().getStatus();

@@ -33,7 +33,7 @@ final class FeedCopies implements Invariant {
     @Override
     public void onTimeElapsed(long elapsedNanos) {
         for (var group : cluster.getGroups()) {
-            if (history.isIntact(group.site())) {
+            if (history.isIntact(group)) {
                 try {
                     cluster.findLeader(group).ifPresent(this::readPage);
                 } catch (DamagedDocumentException | DamagedPartitionException _) {
@@ -46,7 +46,7 @@ final class FeedCopies implements Invariant {
     @Override
     public void onQuiescence() {
         for (var group : cluster.getGroups()) {
-            if (history.isIntact(group.site())) {
+            if (history.isIntact(group)) {
                 checkFinalCopy(cluster.findLeader(group).orElseThrow());
             }
         }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** Passes every observation to all the checkers. */
 public final class Invariants implements Invariant {
     private final CommitHistory history;
+    private final RaftSafety raftSafety = new RaftSafety();
     private final Routing routing;
     private final RecoveryRecords recoveryRecords;
     private final SimulatedCluster cluster;
@@ -19,11 +20,11 @@ public final class Invariants implements Invariant {
 
     public Invariants(SimulatedCluster cluster) {
         this.cluster = cluster;
-        history = new CommitHistory(cluster.getScheduler());
+        history = new CommitHistory(cluster);
         routing = new Routing(cluster, history);
         recoveryRecords = new RecoveryRecords(cluster, history);
         invariants = List.of(
-                new RaftSafety(history),
+                raftSafety,
                 history,
                 new Linearizability(cluster, history),
                 new MonotonicVersions(history),
@@ -54,6 +55,7 @@ public final class Invariants implements Invariant {
     /** Limits the checks to what is still promised after {@code disaster}. */
     public void recordDisaster(Disaster disaster) {
         recoveryRecords.recordDisaster();
+        raftSafety.recordDisaster(disaster);
         history.recordDisaster(disaster);
     }
 

@@ -63,7 +63,7 @@ final class Linearizability implements Invariant {
 
     @Override
     public void onEntriesApplied(Replica replica) {
-        if (!history.isIntact(replica.group().site())) {
+        if (!history.isIntact(replica.group())) {
             return;
         }
         var changeSequences = changeSequencesByIndex.computeIfAbsent(replica.group(), _ -> new TreeMap<>());
@@ -84,7 +84,7 @@ final class Linearizability implements Invariant {
     @Override
     public void onQuiescence() {
         earlyAnswers.forEach(answer -> Violation.checkThat(
-                !history.isIntact(answer.group().site()), "P1: an answer's commit index was never applied", answer));
+                !history.isIntact(answer.group()), "P1: an answer's commit index was never applied", answer));
     }
 
     // A voter that is stopped or recovering may have synced the entry before its fault.
@@ -100,7 +100,7 @@ final class Linearizability implements Invariant {
     }
 
     private void checkOperation(Operation operation, long maxChangeSequence) {
-        if (!history.isIntact(operation.site())) {
+        if (!history.isIntact(operation.site(), operation.getKey())) {
             return;
         }
         var states = history.getDocument(operation.site(), operation.getKey()).listStatesDuring(operation).stream()
@@ -127,7 +127,7 @@ final class Linearizability implements Invariant {
                         && state.version().equals(metadata.version())
                         && state.isDeleted() == metadata.deleted());
         Violation.checkThat(wasCurrent, "P2: a read returned a stale or uncommitted document", operation, states);
-        if (history.isIntact(metadata.version().site())) {
+        if (history.isIntact(metadata.version().site(), document.key())) {
             var write = history.findStreamedWrite(document.key(), metadata.version());
             Violation.checkThat(
                     write != null && write.content().equals(document.content()),

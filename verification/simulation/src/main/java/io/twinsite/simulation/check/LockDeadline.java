@@ -15,9 +15,11 @@ import io.twinsite.simulation.workload.Operation;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * P4: each queued write leaves its queue within 10 s after the end of the lock that was in force on its arrival, or after
@@ -31,6 +33,9 @@ final class LockDeadline implements Invariant {
     private final Map<GroupId, Map<Key, Long>> lockTimeoutsByGroup = new HashMap<>();
     private final Map<GroupId, Map<QueueEntry, Long>> entryTimeoutsByGroup = new HashMap<>();
     private final Map<DocumentId, Integer> pendingLockCounts = new HashMap<>();
+
+    /** The entries that arrived behind a lock request, whose lock counts as in force on their arrival. */
+    private final Set<QueueEntry> entriesBehindLockRequest = new HashSet<>();
 
     /** Positions restart with each queue, so the value is part of an entry's identity. */
     private record QueueEntry(Key key, long position, int valueHash) {}
@@ -64,7 +69,7 @@ final class LockDeadline implements Invariant {
     @Override
     public void onTimeElapsed(long elapsedNanos) {
         for (GroupId group : cluster.getGroups()) {
-            if (history.isIntact(group.site())) {
+            if (history.isIntact(group)) {
                 cluster.findLeader(group)
                         .filter(LockDeadline::hasQuorum)
                         .ifPresent(leader -> checkDeadlines(leader, elapsedNanos));
@@ -111,11 +116,19 @@ final class LockDeadline implements Invariant {
     }
 
     /** Returns the remaining nanoseconds of each entry that is queued now. */
-    private static Map<QueueEntry, Long> checkQueueEntries(Replica leader, Map<QueueEntry, Long> previousTimeouts) {
+    private Map<QueueEntry, Long> checkQueueEntries(Replica leader, Map<QueueEntry, Long> previousTimeouts) {
         var timeouts = new HashMap<QueueEntry, Long>();
         var statuses = new HashMap<Key, LockStatus>();
         for (QueueEntry entry : listQueueEntries(leader)) {
             var status = statuses.computeIfAbsent(entry.key(), leader.getQueries()::getLockStatus);
+            var id = new DocumentId(leader.group().site(), entry.key());
+            if (status.locked() && entriesBehindLockRequest.remove(entry)) {
+                previousTimeouts.remove(entry);
+            } else if (!status.locked()
+                    && !previousTimeouts.containsKey(entry)
+                    && pendingLockCounts.getOrDefault(id, 0) > 0) {
+                entriesBehindLockRequest.add(entry);
+            }
             // A release shortens the timeout, and a later lock cannot extend it.
             long timeoutNanos = Math.min(
                     previousTimeouts.getOrDefault(entry, Long.MAX_VALUE),

@@ -76,7 +76,7 @@ final class LockExclusion implements Invariant {
     private Optional<DocumentHistory.State> findNextState(Grant grant) {
         var site = grant.operation().site();
         return history.getDocument(site, grant.operation().getKey()).getStates().stream()
-                .filter(state -> history.isIntact(site) && state.cas() > grant.lockedCas())
+                .filter(state -> history.isIntact(site, grant.operation().getKey()) && state.cas() > grant.lockedCas())
                 .findFirst();
     }
 }

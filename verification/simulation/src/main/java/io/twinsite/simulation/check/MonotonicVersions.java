@@ -13,7 +13,7 @@ record MonotonicVersions(CommitHistory history) implements Invariant {
                 var state = states.get(index);
                 Violation.checkThat(state.cas() > previous.cas(), "P2: a CAS did not increase", id, previous, state);
                 // A site that went backward has forgotten its purge floor, and can write below a purged tombstone.
-                boolean isExempt = !history.areBothSitesIntact() && previous.isDeleted();
+                boolean isExempt = !history.isIntactAtBothSites(id.key()) && previous.isDeleted();
                 boolean isOrdered = state.kind() == Change.Kind.IMPORT
                         ? state.version().equals(previous.version())
                         : state.version().isNewerThan(previous.version());

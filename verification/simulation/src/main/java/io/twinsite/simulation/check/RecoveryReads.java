@@ -43,7 +43,7 @@ final class RecoveryReads implements Invariant {
 
     @Override
     public void onOperationCompleted(Operation operation) {
-        if (history.isIntact(operation.site())
+        if (history.isIntact(operation.site(), operation.getKey())
                 || operation.startNanos() <= history.getDisasterNanos()
                 || !(history.isLatestDisaster(Disaster.Kind.WIPE)
                         || history.isLatestDisaster(Disaster.Kind.RESTORE_WITH_LINK))) {

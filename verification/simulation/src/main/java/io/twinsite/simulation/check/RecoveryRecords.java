@@ -49,7 +49,7 @@ final class RecoveryRecords implements Invariant {
 
     @Override
     public void onEntriesApplied(Replica replica) {
-        if (history.isIntact(replica.group().site()) || history.isLatestDisaster(Disaster.Kind.PARTIAL)) {
+        if (history.isIntact(replica.group()) || history.isLatestDisaster(Disaster.Kind.PARTIAL)) {
             return;
         }
         try {
@@ -66,7 +66,7 @@ final class RecoveryRecords implements Invariant {
             return;
         }
         history.listDocumentIds().stream()
-                .filter(id -> history.isIntact(id.site()))
+                .filter(id -> history.isIntact(id.site(), id.key()))
                 .forEach(this::checkReplacements);
     }
 
@@ -134,7 +134,7 @@ final class RecoveryRecords implements Invariant {
 
     private boolean isFromBeforeDisaster(Key key, Version version) {
         return getVersions(earlierVersions, key).contains(version)
-                || (!history.isIntact(version.site()) && history.findStreamedWrite(key, version) != null);
+                || (!history.isIntact(version.site(), key) && history.findStreamedWrite(key, version) != null);
     }
 
     private boolean hasRecord(Key key, Version version) {

@@ -108,7 +108,7 @@ final class Routing implements Invariant {
 
     /** Returns a negative value while a node may still have a stale entry for {@code group}. */
     private long getNanosSinceDeadline(GroupId group) {
-        var timeout = DELIVERY_DELAY.plus(history.isIntact(group.site()) ? REPEAT_INTERVAL : TIMEOUT_AFTER_DISASTER);
+        var timeout = DELIVERY_DELAY.plus(history.isIntact(group) ? REPEAT_INTERVAL : TIMEOUT_AFTER_DISASTER);
         long startNanos = Math.max(Objects.requireNonNull(periods.get(group)).startNanos(), lastFaultNanos);
         return cluster.getScheduler().getNowNanos() - startNanos - timeout.toNanos();
     }

@@ -56,7 +56,7 @@ final class WriteOutcomes implements Invariant {
         putsByBody.forEach((body, operation) -> {
             var outcomes = outcomesByBody.getOrDefault(body, List.of());
             Violation.checkThat(
-                    !history.isIntact(operation.site()) || matchesResponse(operation, outcomes),
+                    !history.isIntact(operation.site(), operation.getKey()) || matchesResponse(operation, outcomes),
                     "P1: a write's effect contradicts its response",
                     operation,
                     outcomes);

@@ -1,9 +1,9 @@
 package io.twinsite.simulation.cluster;
 
-import io.twinsite.model.Site;
+import java.util.List;
 
-/** An event after which {@code site} has gone backward (rule 10). Its kind decides what is still promised. */
-public record Disaster(Site site, Kind kind) {
+/** An event after which {@code groups} of one site have gone backward (rule 10). Its kind decides what is still promised. */
+public record Disaster(List<GroupId> groups, Kind kind) {
     public enum Kind {
         /** Every node starts from empty disks. */
         WIPE,

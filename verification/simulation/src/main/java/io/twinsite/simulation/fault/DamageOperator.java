@@ -56,7 +56,7 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
             return;
         }
         cluster.getScheduler().addCoverage("recovery.undecidable_commits", 1);
-        disasterListener.accept(new Disaster(site, Disaster.Kind.PARTIAL));
+        disasterListener.accept(new Disaster(List.of(new GroupId(site, order.partition())), Disaster.Kind.PARTIAL));
         cluster.executeOrder(site, order);
     }
 

@@ -7,6 +7,7 @@ import io.twinsite.shard.placement.RecoveryPlanner;
 import io.twinsite.shard.placement.SiteReplicas;
 import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Disaster.Kind;
+import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
@@ -71,7 +72,7 @@ final class Disasters {
         }
         List<SimulatedNode> nodes = pickTwoNodes();
 
-        recordDisaster(Kind.PARTIAL);
+        diskFaults.recordDisaster(site);
         nodes.forEach(SimulatedNode::cutPower);
         scheduler.scheduleAfter(RECOVERY_DELAY.toNanos(), this::forceRecovery);
         // A sole survivor may restart or lose its disk too, after which the operator must recover again.
@@ -173,17 +174,16 @@ final class Disasters {
     }
 
     private Runnable restartSite(Kind kind, Consumer<Site> diskReplacement) {
-        recordDisaster(kind);
+        recordDisaster(listGroups(), kind);
         diskReplacement.accept(site);
         return () -> cluster.getNodes(site).forEach(SimulatedNode::startProcess);
     }
 
     private Runnable rebuildPartition() {
-        recordDisaster(Kind.PARTIAL);
-        return new ProcessFaults(cluster)
-                .runOnLeader(
-                        cluster.getNodes(site).getFirst(),
-                        leader -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+        return new ProcessFaults(cluster).runOnLeader(cluster.getNodes(site).getFirst(), leader -> {
+            recordDisaster(List.of(leader.group()), Kind.PARTIAL);
+            leader.partition().getOutboundStream().startRebuild(() -> {});
+        });
     }
 
     private void startOperator(BooleanSupplier isRecoveryPermitted) {
@@ -210,14 +210,13 @@ final class Disasters {
             return;
         }
         for (PlacementOrder order : RecoveryPlanner.planRecovery(replicas, node -> "rack-" + node)) {
-            recordDisaster(Kind.PARTIAL);
+            recordDisaster(List.of(new GroupId(site, order.partition())), Kind.PARTIAL);
             cluster.executeOrder(site, order);
         }
     }
 
     private boolean isAnyReplicaBlockedBy(BlockedCause... causes) {
-        return cluster.getGroups().stream()
-                .filter(group -> group.site() == site)
+        return listGroups().stream()
                 .flatMap(group -> cluster.listReplicas(group).stream())
                 .map(replica -> replica.getRaftStatus().blockedCause())
                 .anyMatch(List.of(causes)::contains);
@@ -229,9 +228,15 @@ final class Disasters {
         return nodes.subList(0, 2);
     }
 
-    private void recordDisaster(Kind kind) {
+    private List<GroupId> listGroups() {
+        return cluster.getGroups().stream()
+                .filter(group -> group.site() == site)
+                .toList();
+    }
+
+    private void recordDisaster(List<GroupId> groups, Kind kind) {
         disasterNanos = scheduler.getNowNanos();
-        listener.accept(new Disaster(site, kind));
+        listener.accept(new Disaster(groups, kind));
         diskFaults.recordDisaster(site);
     }
 }
