@@ -77,6 +77,11 @@ public final class Partition implements StateMachine {
         return leader != null && leader.getLocks().isReleaseByHolder(request);
     }
 
+    /** Returns whether this replica leads, and the document is locked or has a queue. */
+    public boolean isBlocked(Key key) {
+        return leader != null && leader.getLocks().isBlocked(key);
+    }
+
     /** Returns whether {@link #submit} would now read a record. Requires {@link #isAcceptingRequests}. */
     public boolean needsRead(Request request) {
         return !(request instanceof Request.Write write)

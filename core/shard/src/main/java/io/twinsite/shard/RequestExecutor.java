@@ -57,6 +57,18 @@ final class RequestExecutor implements AdmissionController.Host {
     }
 
     @Override
+    public boolean isReleaseByHolder(Request request) {
+        Partition partition = findPartition(request.key());
+        return partition != null && partition.isReleaseByHolder(request);
+    }
+
+    @Override
+    public boolean isBlocked(Key key) {
+        Partition partition = findPartition(key);
+        return partition != null && partition.isBlocked(key);
+    }
+
+    @Override
     public boolean prefetchDocument(Request request, Runnable onLoaded) {
         Partition partition = findPartition(request.key());
         return partition != null
@@ -170,7 +182,8 @@ final class RequestExecutor implements AdmissionController.Host {
 
     // The request is not yet validated, so its paths are not parsed.
     private static boolean mayReadContent(Request request) {
-        if (!(request instanceof Request.Write write)) {
+        // A holder's write retains the content for the queued edits.
+        if (!(request instanceof Request.Write write) || write.condition().hasLockToken()) {
             return true;
         }
         if (!(write.update() instanceof Update.Edit edit)) {

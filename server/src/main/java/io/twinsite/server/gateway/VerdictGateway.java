@@ -7,6 +7,7 @@ import io.twinsite.partition.api.WriteEvidence;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 
 /** Finds out what became of one of this site's writes. */
 public final class VerdictGateway {
@@ -15,6 +16,10 @@ public final class VerdictGateway {
     private static final LeaderRouter.Policy REMOTE_POLICY =
             new LeaderRouter.Policy(Duration.ZERO, Duration.ofSeconds(2), true);
 
+    /** Each waits for its timeout while the link is silent. Further verdicts are pending at once. */
+    private static final int MAX_REMOTE_QUERY_COUNT = 2048;
+
+    private final Semaphore remoteQueryPermits = new Semaphore(MAX_REMOTE_QUERY_COUNT);
     private final LeaderRouter router;
     private final DocumentGateway documents;
     private final Procedure<Write, WriteEvidence> evidenceProcedure;
@@ -73,11 +78,16 @@ public final class VerdictGateway {
     }
 
     private Verdict queryOtherSite(Query query) {
+        if (!remoteQueryPermits.tryAcquire()) {
+            return Verdict.PENDING;
+        }
         try {
             return router.callLeader(
                     router.getLocalSite().getPeer(), query.key(), verdictProcedure, query, REMOTE_POLICY);
         } catch (ApiException unreachable) {
             return Verdict.PENDING;
+        } finally {
+            remoteQueryPermits.release();
         }
     }
 }

@@ -19,9 +19,6 @@ final class RequestDispatcher {
     /** What a request holds while it waits for its response. By then the store accounts for its body. */
     private static final int PENDING_REQUEST_BYTES = 128;
 
-    /** A verdict query holds a virtual thread and calls to other nodes. */
-    private static final int PENDING_VERDICT_BYTES = 16 << 10;
-
     private final KvBackend backend;
     private final Channel channel;
     private final BufferBudget.Account account;
@@ -53,7 +50,7 @@ final class RequestDispatcher {
             ReplyFactory reply = encoder.reply();
             sendWhenComplete(
                     reply,
-                    PENDING_VERDICT_BYTES,
+                    PENDING_REQUEST_BYTES,
                     () -> backend.findVerdict(request.key(), verdictTimestamp)
                             .thenApply(verdict -> PathLookup.createVerdictResponse(reply, verdict)));
             return;

@@ -16,9 +16,12 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvHeader;
+import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.protocol.kv.PathSpec;
 import io.twinsite.server.buffer.BufferBudget;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KvIsolationTest {
@@ -39,6 +42,19 @@ class KvIsolationTest {
         otherClient.sendFrame(otherClient.createUpsert(1000));
 
         assertError(refusal, KvStatus.TEMPORARY_FAILURE, "node_limit=" + POOL_BYTES);
+        assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
+    void admitsWritesWhileVerdictsWaitForOtherSite() {
+        var spec = new PathSpec(PathSpec.GET, PathSpec.FLAG_ATTRIBUTE, "$verdict.7", new byte[0]);
+        byte[] value = PathSpec.encodeSpecs(KvOpcode.LOOKUP_IN, List.of(spec));
+        for (int index = 0; index < 4096; index++) {
+            client.sendFrame(client.createRequest(KvOpcode.LOOKUP_IN, new byte[0], "key", value));
+        }
+
+        client.sendFrame(client.createUpsert(20_000));
+
         assertThat(backend.requests).hasSize(1);
     }
 

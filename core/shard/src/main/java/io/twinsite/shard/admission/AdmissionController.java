@@ -3,6 +3,7 @@ package io.twinsite.shard.admission;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.twinsite.model.Key;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
@@ -22,6 +23,14 @@ public final class AdmissionController {
 
     static final long MAX_WAITING_BYTES = 128 << 20;
 
+    /** A release starts its key's earlier requests in one turn, which this bounds. */
+    static final int MAX_REQUESTS_BEFORE_RELEASE = 64;
+
+    static final Failure TOO_MANY_BEFORE_RELEASE = new Failure(
+            ErrorCode.OVERLOADED,
+            "too many requests wait ahead of the lock holder's: request_count exceeds limit="
+                    + MAX_REQUESTS_BEFORE_RELEASE);
+
     // Under overload most requests are refused, so a refusal allocates no message.
     private static final Failure QUEUE_TOO_SLOW = new Failure(
             ErrorCode.OVERLOADED,
@@ -36,7 +45,7 @@ public final class AdmissionController {
             new Failure(ErrorCode.OVERLOADED, "the client disconnected while its request waited");
 
     /** The shard behind the controller. */
-    public interface Host extends LargeWriteQueue.Host {
+    public interface Host extends LargeWriteRouter.Host {
         /** Returns false while the requests that have started use up a limit, and their commits will free it. */
         boolean hasCapacity();
 
@@ -55,7 +64,7 @@ public final class AdmissionController {
     private final Host host;
     private final WorkQueue workQueue;
     private final PrefetchQueue prefetches;
-    private final LargeWriteQueue largeWrites;
+    private final LargeWriteRouter largeWrites;
     private final FairQueue<PendingRequest> waitingRequests = new FairQueue<>();
     private final DelayLimit delayLimit = new DelayLimit();
     private final LatencyHistogram delays = new LatencyHistogram();
@@ -123,7 +132,7 @@ public final class AdmissionController {
         this.host = host;
         this.workQueue = workQueue;
         this.prefetches = new PrefetchQueue(host::prefetchDocument, host::runLater, host::getMonotonicNanos);
-        this.largeWrites = new LargeWriteQueue(host, shardCount);
+        this.largeWrites = new LargeWriteRouter(host, shardCount);
     }
 
     /** Requests for one key start in the order of their arrival. {@code callback} runs once. */
@@ -134,7 +143,7 @@ public final class AdmissionController {
             startRequest(pending);
         } else if (host.isUrgent(request)) {
             // A late release would delay the writes in the lock's queue, and could let the holder's token expire.
-            waitingRequests.removeKey(request.key()).forEach(this::startOrRefuseRequest);
+            flushKey(request.key());
             startRequest(pending);
         } else {
             enqueueRequest(pending);
@@ -165,6 +174,18 @@ public final class AdmissionController {
 
     private boolean hasCapacity() {
         return host.hasCapacity() && !prefetches.isFull();
+    }
+
+    private void flushKey(Key key) {
+        int index = 0;
+        for (PendingRequest pending : waitingRequests.removeKey(key)) {
+            if (index++ < MAX_REQUESTS_BEFORE_RELEASE || workQueue.hasBudget()) {
+                startOrRefuseRequest(pending);
+            } else {
+                waitingBytes -= pending.sizeBytes;
+                pending.callback.accept(TOO_MANY_BEFORE_RELEASE);
+            }
+        }
     }
 
     private void enqueueRequest(PendingRequest pending) {

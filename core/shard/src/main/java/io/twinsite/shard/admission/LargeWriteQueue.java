@@ -12,8 +12,10 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Paces a shard's large writes. Each one occupies the peer connections and the write-ahead log until it commits, so
@@ -58,16 +60,48 @@ final class LargeWriteQueue {
     private boolean hasSeenSmallRequest;
     private boolean isScanningHead;
 
+    /** Whether {@link #flushKey} has taken the request that is being scanned. */
+    private boolean isScanObsolete;
+
     /** The pauses grow with {@code shardCount}, because all shards of a node share its write-ahead log. */
     LargeWriteQueue(Host host, int shardCount) {
         this.shardCount = shardCount;
         this.host = host;
     }
 
+    static LargeWriteQueue createWithoutPauses(Host host) {
+        return new LargeWriteQueue(host, 0);
+    }
+
+    boolean hasWaitingRequest(Key key) {
+        return waitingBytes > 0 && waitingCountsByKey.containsKey(key);
+    }
+
+    /** Starts the waiting requests for {@code key} at once and in order, and refuses those beyond one turn's limit. */
+    void flushKey(Key key) {
+        if (!hasWaitingRequest(key)) {
+            return;
+        }
+        Predicate<WaitingRequest> hasKey = waiting -> waiting.request().key().equals(key);
+        List<WaitingRequest> requests = waitingRequests.stream().filter(hasKey).toList();
+        isScanObsolete |= isScanningHead && hasKey.test(waitingRequests.getFirst());
+        waitingRequests.removeIf(hasKey);
+        for (int index = 0; index < requests.size(); index++) {
+            WaitingRequest waiting = requests.get(index);
+            if (index < AdmissionController.MAX_REQUESTS_BEFORE_RELEASE) {
+                startRemovedRequest(waiting, waiting.request(), getBodyBytes(waiting.request()));
+            } else {
+                releaseWaitingBytes(waiting);
+                waiting.callback().accept(AdmissionController.TOO_MANY_BEFORE_RELEASE);
+            }
+        }
+        host.runAfterDelay(0, this::startWaitingRequests);
+    }
+
     void submitRequest(Request request, Consumer<Response> callback) {
         int bodyBytes = estimateBodyBytes(request);
         boolean needsScan = needsScan(request, bodyBytes);
-        if (!needsScan && canStart(bodyBytes) && !(waitingBytes > 0 && waitingCountsByKey.containsKey(request.key()))) {
+        if (!needsScan && canStart(bodyBytes) && !hasWaitingRequest(request.key())) {
             startRequest(request, callback, bodyBytes);
             return;
         }
@@ -123,7 +157,11 @@ final class LargeWriteQueue {
                 isScanningHead = true;
                 host.scanBody((Request.Write) request, scannedRequest -> {
                     isScanningHead = false;
-                    startHead(scannedRequest, bodyBytes);
+                    if (isScanObsolete) {
+                        isScanObsolete = false;
+                    } else {
+                        startHead(scannedRequest, bodyBytes);
+                    }
                     startWaitingRequests();
                 });
             } else {
@@ -133,9 +171,16 @@ final class LargeWriteQueue {
     }
 
     private void startHead(Request request, int bodyBytes) {
-        WaitingRequest waiting = waitingRequests.removeFirst();
+        startRemovedRequest(waitingRequests.removeFirst(), request, bodyBytes);
+    }
+
+    private void releaseWaitingBytes(WaitingRequest waiting) {
         waitingBytes -= waiting.sizeBytes();
-        waitingCountsByKey.computeIfPresent(request.key(), (_, count) -> count == 1 ? null : count - 1);
+        waitingCountsByKey.computeIfPresent(waiting.request().key(), (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    private void startRemovedRequest(WaitingRequest waiting, Request request, int bodyBytes) {
+        releaseWaitingBytes(waiting);
         if (waiting.callback() instanceof RequestCallback callback && callback.isAbandoned()) {
             callback.accept(AdmissionController.ABANDONED);
         } else {
@@ -155,7 +200,7 @@ final class LargeWriteQueue {
         return bodyBytes >= MIN_LARGE_BODY_BYTES && isPatch(request);
     }
 
-    private static boolean isPatch(Request request) {
+    static boolean isPatch(Request request) {
         return request instanceof Request.Write write && write.update() instanceof Update.Patch;
     }
 }

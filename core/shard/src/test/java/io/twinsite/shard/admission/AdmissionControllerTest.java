@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.partition.api.BodyEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -29,6 +30,7 @@ class AdmissionControllerTest implements AdmissionController.Host {
             new AdmissionController(this, scheduler.getQueue(WorkClass.CLIENT), 1);
     private final List<Request> startedRequests = new ArrayList<>();
     private final List<Runnable> commitActions = new ArrayList<>();
+    private final List<Runnable> scans = new ArrayList<>();
     private long nowNanos;
     private int freeSlotCount;
     private int keyCount;
@@ -136,6 +138,46 @@ class AdmissionControllerTest implements AdmissionController.Host {
     }
 
     @Test
+    void startsReleaseAndItsKeysLargeWritesAheadOfOtherKeysLargeWrites() {
+        Request staleWrite = createLargeWrite(HOT_KEY, Condition.NONE);
+        Request holderWrite = createLargeWrite(HOT_KEY, Condition.ofCas(Limits.MIN_LOCK_TOKEN));
+        Request otherWrite = createLargeWrite();
+        List.of(otherWrite, createLargeWrite(), staleWrite, staleWrite).forEach(this::submitCall);
+        runLoad(10, 0);
+        assertThat(startedRequests).containsExactly(otherWrite, staleWrite);
+
+        submitCall(holderWrite);
+
+        assertThat(startedRequests).containsExactly(otherWrite, staleWrite, staleWrite, holderWrite);
+    }
+
+    @Test
+    void keepsKeyOrderWhileHoldersPatchIsScanned() {
+        var patch = new Update.Patch(
+                List.of(), List.of(new BodyEdit(BodyEdit.Operation.UPSERT, "a", new byte[1 << 20], false)));
+        var stalePatch = new Request.Write(HOT_KEY, patch, Condition.EXISTS);
+        var holderPatch = new Request.Write(HOT_KEY, patch, Condition.ofCas(Limits.MIN_LOCK_TOKEN));
+        var read = new Request.Get(HOT_KEY, true);
+        runLoad(1, 0);
+        List.of(stalePatch, holderPatch, read).forEach(this::submitCall);
+        assertThat(startedRequests).containsExactly(stalePatch);
+
+        List.copyOf(scans).reversed().forEach(Runnable::run);
+
+        assertThat(startedRequests).containsExactly(stalePatch, holderPatch, read);
+    }
+
+    @Test
+    void boundsRequestsThatReleaseStartsInOneTurn() {
+        IntStream.range(0, 10_000).forEach(_ -> submitCall(new Request.Get(HOT_KEY, true)));
+
+        Call release = submitCall(new Request.Unlock(HOT_KEY, 1));
+
+        assertThat(release.isStarted).isTrue();
+        assertThat(startedRequests.size()).isLessThan(5000).isEqualTo(10_001 - (int) refusalCount);
+    }
+
+    @Test
     void boundsBytesOfWaitingRequests() {
         Request write = createLargeWrite();
 
@@ -145,7 +187,11 @@ class AdmissionControllerTest implements AdmissionController.Host {
     }
 
     private Request createLargeWrite() {
-        return new Request.Write(createKey(), new Update.Put(0, new byte[Limits.MAX_BODY_BYTES]), Condition.NONE);
+        return createLargeWrite(createKey(), Condition.NONE);
+    }
+
+    private static Request createLargeWrite(Key key, Condition condition) {
+        return new Request.Write(key, new Update.Put(0, new byte[Limits.MAX_BODY_BYTES]), condition);
     }
 
     private Key createKey() {
@@ -184,7 +230,18 @@ class AdmissionControllerTest implements AdmissionController.Host {
 
     @Override
     public boolean isUrgent(Request request) {
-        return request instanceof Request.Unlock;
+        return isReleaseByHolder(request);
+    }
+
+    @Override
+    public boolean isReleaseByHolder(Request request) {
+        return request instanceof Request.Unlock
+                || (request instanceof Request.Write write && write.condition().hasLockToken());
+    }
+
+    @Override
+    public boolean isBlocked(Key key) {
+        return key.equals(HOT_KEY);
     }
 
     @Override
@@ -204,7 +261,7 @@ class AdmissionControllerTest implements AdmissionController.Host {
 
     @Override
     public void scanBody(Request.Write write, Consumer<Request> onScanned) {
-        onScanned.accept(write);
+        scans.add(() -> onScanned.accept(write));
     }
 
     @Override
