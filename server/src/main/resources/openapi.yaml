@@ -989,6 +989,9 @@ components:
         deferred_write_count: { type: [integer, "null"], format: int64 }
         conflict_count: { type: [integer, "null"], format: int64 }
         document_count: { type: [integer, "null"], format: int64 }
+        first_handshake_pending:
+          type: boolean
+          description: The partition started empty and has never reached the other site. False without a leader.
     Problem:
       type: object
       properties:

@@ -99,16 +99,16 @@ public final class OtherSiteGuard {
         var arrivedPartitions = new HashSet<Integer>();
         boolean hasArrived = Polling.waitUntil(ARRIVAL_TIMEOUT, () -> {
             long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            List<PartitionSummary> sources = client
-                    .fetchJson(ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "all"), PartitionList.class)
-                    .partitions()
-                    .stream()
+            List<PartitionSummary> summaries = client.fetchJson(
+                            ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "all"), PartitionList.class)
+                    .partitions();
+            var sources = summaries.stream()
                     .filter(summary -> summary.site().equals(otherSite))
                     .toList();
             sources.stream()
                     .filter(source -> hasDelivered(source, waitedMillis))
                     .forEach(source -> arrivedPartitions.add(source.partition()));
-            return !sources.isEmpty() && arrivedPartitions.size() == sources.size();
+            return (!sources.isEmpty() && arrivedPartitions.size() == sources.size()) || isServingAlone(summaries);
         });
         if (!hasArrived) {
             throw new ToolException(
@@ -117,6 +117,12 @@ public final class OtherSiteGuard {
                             .formatted(otherSite, consequence, Durations.format(ARRIVAL_TIMEOUT)));
         }
         nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
+    }
+
+    // With `site serve-empty`, the operator has accepted that this site's writes replace whatever the other site holds.
+    private boolean isServingAlone(List<PartitionSummary> summaries) {
+        return summaries.stream()
+                .allMatch(summary -> summary.site().equals(otherSite) || summary.firstHandshakePending());
     }
 
     /** Returns whether {@code source} has delivered its writes older than {@code ageMillis}. A backlog's lag is 0 if unknown. */

@@ -8,15 +8,18 @@ import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.Alert;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator sees and does while a site with empty disks cannot reach the other. */
 class EmptySiteIT {
@@ -72,7 +75,12 @@ class EmptySiteIT {
     }
 
     @Test
-    void firstSiteServesAloneAndSecondSiteJoinsWithoutCommand() {
+    void firstSiteServesAloneAndSecondSiteJoinsWithoutCommand(@TempDir Path backups) {
+        ApiClient east = CLUSTER.getClient("east");
+        east.fetchBytes(
+                ApiRequest.put(ApiPaths.DOCUMENT, "label").setBody("%PDF").setHeader(ApiHeaders.DOCUMENT_FLAGS, "7"));
+        east.fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "label", "carrier").setBody("1"));
+        CLUSTER.runTwinsite("backup", "create", backups.toString()).assertSuccess();
         wipeNodes(EAST_NODES);
         wipeNodes(WEST_NODES);
         CLUSTER.startNodes(EAST_NODES);
@@ -80,6 +88,11 @@ class EmptySiteIT {
 
         CLUSTER.runTwinsite("site", "serve-empty", "east", "--yes").assertSuccess();
         CLUSTER.putDocument("east", "early", "v1");
+        CLUSTER.runTwinsite("backup", "restore", backups.toString(), "--yes").assertSuccess();
+        assertThat(east.fetchResponse(ApiRequest.get(ApiPaths.DOCUMENT, "label"))
+                        .headers()
+                        .firstValue(ApiHeaders.DOCUMENT_FLAGS))
+                .hasValue("7");
         CLUSTER.startNodes(WEST_NODES);
 
         CLUSTER.assertDocument("west", "early", "v1");

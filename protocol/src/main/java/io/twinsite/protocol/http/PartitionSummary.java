@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the leader's node name; null if there is none
  * @param problem why the partition does not serve; null if it does
+ * @param firstHandshakePending whether the partition started empty and has never reached the other site
  */
 public record PartitionSummary(
         String site,
@@ -17,7 +18,8 @@ public record PartitionSummary(
         long backlogCount,
         long deferredWriteCount,
         long conflictCount,
-        long documentCount)
+        long documentCount,
+        boolean firstHandshakePending)
         implements PartialReport {
     @Override
     public boolean isLowerBound(String propertyName) {

@@ -9,8 +9,6 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
-import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.server.http.ApiException;
 import java.util.ArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +63,6 @@ final class ContentWrites {
         }
         if (content.flags() == currentContent.flags() && !clusterVersion.isActive(ClusterVersion.V2)) {
             return new Update.Edit(edits, content.body());
-        }
-        if (!clusterVersion.isActive(ClusterVersion.V2)) {
-            throw new ApiException(
-                    ProblemCode.INVALID_STATE,
-                    "a document with attributes and other flags can be restored once every node is upgraded: flags=%d, current_flags=%d"
-                            .formatted(content.flags(), currentContent.flags()));
         }
         return new Update.Edit(edits, content.body(), false, content.flags());
     }

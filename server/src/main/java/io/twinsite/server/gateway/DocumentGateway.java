@@ -1,11 +1,13 @@
 package io.twinsite.server.gateway;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.Shard;
@@ -39,6 +41,9 @@ public final class DocumentGateway {
     private final LeaderRouter router;
     private final LocalReplicas replicas;
     private final Procedure<Request, Response> requestProcedure;
+    /** Has a name that release 0.1 lacks, because its leaders would ignore the flags of an edit. */
+    private final Procedure<Request, Response> editWithFlagsProcedure;
+
     private final Procedure<ReadQuery, ReadResult> readProcedure;
     private final Procedure<Key, KeyState> inspectProcedure;
 
@@ -61,6 +66,8 @@ public final class DocumentGateway {
         this.replicas = replicas;
         this.requestProcedure =
                 new Procedure<>(services, "document.execute", Request.class, Response.class, this::executeLocally);
+        this.editWithFlagsProcedure = new Procedure<>(
+                services, "document.edit_with_flags", Request.class, Response.class, this::executeLocally);
         this.readProcedure =
                 new Procedure<>(services, "document.read", ReadQuery.class, ReadResult.class, this::readLocally);
         this.inspectProcedure =
@@ -70,7 +77,12 @@ public final class DocumentGateway {
     /** Executes {@code request} at this site. */
     public Response executeRequest(Request request) {
         var policy = request instanceof Request.Get ? READ_POLICY : WRITE_POLICY;
-        return router.callLeader(router.getLocalSite(), request.key(), requestProcedure, request, policy);
+        boolean mayLoseFlags = request instanceof Request.Write write
+                && write.update() instanceof Update.Edit edit
+                && edit.flags() != null
+                && !services.storage().getClusterVersion().isActive(ClusterVersion.V2);
+        var procedure = mayLoseFlags ? editWithFlagsProcedure : requestProcedure;
+        return router.callLeader(router.getLocalSite(), request.key(), procedure, request, policy);
     }
 
     /**

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class ClusterRpc implements PeerListener {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterRpc.class);
 
+    private static final String UNKNOWN_METHOD = "unknown RPC method: method=";
+
     private record PendingCall(NodeId target, CompletableFuture<byte[]> result, Future<?> timer) {}
 
     private final NodeId self;
@@ -160,7 +162,7 @@ public final class ClusterRpc implements PeerListener {
     private byte[] runHandler(long callId, String method, byte[] request) {
         UnaryOperator<byte[]> handler = handlers.get(method);
         if (handler == null) {
-            return encodeFailure(callId, "unknown RPC method: method=" + method);
+            return encodeFailure(callId, UNKNOWN_METHOD + method);
         }
         try {
             return encodeResponse(callId, true, handler.apply(request));
@@ -172,7 +174,8 @@ public final class ClusterRpc implements PeerListener {
     private void receiveResponse(ByteReader reader) {
         long callId = reader.readVarLong();
         if (!reader.readBoolean()) {
-            failCall(callId, "failed: " + reader.readString(), true);
+            String message = reader.readString();
+            failCall(callId, "failed: " + message, !message.startsWith(UNKNOWN_METHOD));
             return;
         }
         byte[] response = reader.readBytes();

@@ -42,6 +42,7 @@ public record ShardReport(
      * A partition that the shard leads.
      *
      * @param awaitingPeer see {@link Partition#isAwaitingPeer}
+     * @param firstHandshakePending whether it has never completed a handshake with the other site
      * @param futureVersionCount see {@link Partition#getFutureVersionCount}
      */
     public record LedPartition(
@@ -50,6 +51,7 @@ public record ShardReport(
             List<Integer> voters,
             PartitionStatus status,
             boolean awaitingPeer,
+            boolean firstHandshakePending,
             @Nullable Long futureVersionCount) {}
 
     /**
@@ -97,6 +99,7 @@ public record ShardReport(
                         group.membership().voters(),
                         partition.getQueries().getStatus(),
                         partition.isAwaitingPeer(),
+                        partition.getQueries().getConflictLogLossMillis() == Long.MAX_VALUE,
                         partition.getFutureVersionCount()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
                 blockedGroups.add(BlockedGroup.fromStatus(group));

@@ -203,7 +203,8 @@ public final class SiteReport {
     private PartitionSummary summarizePartition(int partition) {
         Leader leader = leaders.get(partition);
         if (leader == null) {
-            return new PartitionSummary(site.getName(), partition, null, describeProblem(partition), 0, 0, 0, 0, 0);
+            return new PartitionSummary(
+                    site.getName(), partition, null, describeProblem(partition), 0, 0, 0, 0, 0, false);
         }
         StreamStatus backlog = backlogs.get(partition);
         PartitionStatus status = leader.state().status();
@@ -216,7 +217,8 @@ public final class SiteReport {
                 backlog == null ? 0 : backlog.backlogCount(),
                 status.deferredCount(),
                 status.conflictCount(),
-                status.documentCount());
+                status.documentCount(),
+                leader.state().firstHandshakePending());
     }
 
     private static @Nullable String describeRefusal(LedPartition partition) {

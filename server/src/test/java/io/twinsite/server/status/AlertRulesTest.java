@@ -263,6 +263,7 @@ class AlertRulesTest {
                 List.of(1, 2, 3),
                 new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, recoveryState),
                 isAwaitingPeer,
+                isAwaitingPeer,
                 futureVersionCount);
         return new NodeReport(
                 NODE,

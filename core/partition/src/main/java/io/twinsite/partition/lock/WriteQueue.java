@@ -78,8 +78,9 @@ final class WriteQueue {
             DocumentMetadata current,
             BodyTransformer transformer,
             @Nullable Consumer<Response> callback) {
-        if (request.update() instanceof Update.Transform
-                && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+        boolean needsVersion2 = request.update() instanceof Update.Transform
+                || (request.update() instanceof Update.Edit edit && edit.flags() != null);
+        if (needsVersion2 && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
             return new Response.Failure(
                     ErrorCode.OVERLOADED, "the document is locked, and queueing this write needs cluster_version=2");
         }

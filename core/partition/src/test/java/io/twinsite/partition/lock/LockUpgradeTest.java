@@ -8,11 +8,15 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +32,28 @@ class LockUpgradeTest {
     void lockDocument() {
         east.putDocument(KEY, "original");
         oldToken = east.lockDocument(KEY);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "needs cluster_version=2")
+    void delaysIncrementBeforeTheUpgrade() {
+        var counter = Key.of("counter");
+        east.putDocument(counter, "0");
+        long token = east.lockDocument(counter);
+        var reply = east.executeRequest(new Request.Write(counter, new Update.Increment(1, false, 0), Condition.NONE));
+
+        east.executeRequest(new Request.Unlock(counter, token));
+
+        assertThat(east.getBody(counter)).as("after %s", reply.getResponse()).isEqualTo("1");
+    }
+
+    @Test
+    void queuesNoEditWithFlagsBeforeTheUpgrade() {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("carrier", "1")), new byte[1], false, 7);
+
+        assertThat(east.executeRequest(new Request.Write(KEY, edit, Condition.NONE))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.OVERLOADED);
     }
 
     @Test
