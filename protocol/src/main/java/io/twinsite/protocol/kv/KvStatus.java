@@ -55,5 +55,11 @@ public final class KvStatus {
     /** Like {@link #MULTI_PATH_FAILURE}, for a lookup in a tombstone. */
     public static final int MULTI_PATH_FAILURE_DELETED = 0xd3;
 
+    /**
+     * Replaces {@link #INTERNAL_ERROR}, on which the Java SDK closes its connection, for a client that negotiated
+     * {@link KvFeature#EXTENDED_ERRORS}. Couchbase assigns no such status, so only the error map describes it.
+     */
+    public static final int DATA_LOST = 0x7e84;
+
     private KvStatus() {}
 }

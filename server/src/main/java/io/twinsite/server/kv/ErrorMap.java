@@ -54,9 +54,9 @@ final class ErrorMap {
                         "support",
                         "Twinsite does not support expiry (TTL), array and counter operations on attributes, or most virtual attributes"),
                 describeStatus(
-                        KvStatus.INTERNAL_ERROR,
-                        "EINTERNAL",
-                        "internal",
+                        KvStatus.DATA_LOST,
+                        "DATA_LOST",
+                        "item-only",
                         "The document is damaged, and no intact copy is reachable; the request had no effect"),
                 describeStatus(
                         KvStatus.TEMPORARY_FAILURE,

@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param includeVector whether the client negotiated {@link KvFeature#VERSION_VECTORS}
  * @param includeToken whether the client negotiated {@link KvFeature#MUTATION_TOKENS}
  * @param hasZeroToken whether the command names only local attributes
+ * @param hasExtendedErrors whether the client negotiated {@link KvFeature#EXTENDED_ERRORS}
  */
 record ResponseEncoder(
         ReplyFactory reply,
         @Nullable PathLookup lookup,
         boolean includeVector,
         boolean includeToken,
-        boolean hasZeroToken) {
+        boolean hasZeroToken,
+        boolean hasExtendedErrors) {
     private static final int METADATA_EXTRAS_BYTES = 21;
     private static final int NO_EXPIRY = 0;
     private static final int VECTOR_BYTES = 2 * Long.BYTES;
@@ -45,7 +47,12 @@ record ResponseEncoder(
         boolean includeToken = session.hasFeature(KvFeature.MUTATION_TOKENS);
         boolean hasZeroToken = includeToken && namesOnlyLocalAttributes(request);
         return new ResponseEncoder(
-                reply, lookup, session.hasFeature(KvFeature.VERSION_VECTORS), includeToken, hasZeroToken);
+                reply,
+                lookup,
+                session.hasFeature(KvFeature.VERSION_VECTORS),
+                includeToken,
+                hasZeroToken,
+                session.hasFeature(KvFeature.EXTENDED_ERRORS));
     }
 
     KvFrame encodeResponse(Response response) {
@@ -147,7 +154,9 @@ record ResponseEncoder(
     }
 
     private KvFrame encodeFailure(Response.Failure failure) {
-        int status = getStatus(failure.code());
+        int status = failure.code() == ErrorCode.DATA_LOST && hasExtendedErrors
+                ? KvStatus.DATA_LOST
+                : getStatus(failure.code());
         // The protocol numbers all statuses of single paths from PATH_NOT_FOUND upward.
         if (status >= KvStatus.PATH_NOT_FOUND && failure.editIndex() != Response.Failure.NO_EDIT) {
             byte[] indexAndStatus = {(byte) failure.editIndex(), (byte) (status >> 8), (byte) status};

@@ -47,6 +47,17 @@ class KvRoutingTest {
         assertThat(client.receiveFrame().partitionOrStatus()).isEqualTo(expectedStatus);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0x7e84", "false, 0x84"})
+    void reportsLostDocumentToSdksWithStatusOfErrorMap(boolean hasExtendedErrors, int expectedStatus) {
+        client.performHandshake(Role.APPLICATION, hasExtendedErrors ? KvFeature.EXTENDED_ERRORS : KvFeature.JSON)
+                .sendFrame(client.createGet());
+
+        backend.answerRequest(0, new Response.Failure(ErrorCode.DATA_LOST, ""));
+
+        assertThat(client.receiveFrame().partitionOrStatus()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void sendsEachRevisionInOnlyOneRedirect() {
         client.performHandshake(Role.APPLICATION);
