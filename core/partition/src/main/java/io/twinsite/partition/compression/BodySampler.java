@@ -1,5 +1,6 @@
 package io.twinsite.partition.compression;
 
+import io.twinsite.model.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,27 +12,28 @@ final class BodySampler {
     private static final int MIN_SAMPLE_COUNT = 64;
 
     private final CompressionSettings settings;
-    private final Consumer<List<byte[]>> sampleConsumer;
-    private final List<byte[]> samples = new ArrayList<>();
+    private final Consumer<List<BodySample>> sampleConsumer;
+    private final List<BodySample> samples = new ArrayList<>();
     private int sampleBytes;
     private volatile long nextSetNanos;
 
-    BodySampler(CompressionSettings settings, Consumer<List<byte[]>> sampleConsumer) {
+    BodySampler(CompressionSettings settings, Consumer<List<BodySample>> sampleConsumer) {
         this.settings = settings;
         this.sampleConsumer = sampleConsumer;
     }
 
-    void offerBody(byte[] body, long monotonicNanos) {
+    void offerBody(Key key, byte[] body, long monotonicNanos) {
         if (monotonicNanos >= nextSetNanos) {
             addSample(
-                    Arrays.copyOf(body, Math.min(body.length, settings.sampleBytes() / MIN_SAMPLE_COUNT)),
+                    new BodySample(
+                            key, Arrays.copyOf(body, Math.min(body.length, settings.sampleBytes() / MIN_SAMPLE_COUNT))),
                     monotonicNanos);
         }
     }
 
-    private synchronized void addSample(byte[] sample, long monotonicNanos) {
+    private synchronized void addSample(BodySample sample, long monotonicNanos) {
         samples.add(sample);
-        sampleBytes += sample.length;
+        sampleBytes += sample.body().length;
         if (sampleBytes >= settings.sampleBytes()) {
             nextSetNanos = monotonicNanos + settings.reviewInterval().toNanos();
             sampleConsumer.accept(List.copyOf(samples));

@@ -1,5 +1,6 @@
 package io.twinsite.partition.compression;
 
+import io.twinsite.model.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,7 @@ public final class DictionaryRegistry implements AutoCloseable {
     private final ConcurrentLinkedQueue<BodyCompressor> compressors = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable BodyDictionary> preferredDictionary = new AtomicReference<>();
 
-    /** {@code trainingExecutor} gets about 0.3 s of work per review interval, so it must not be a shard's thread. */
+    /** {@code trainingExecutor} gets up to 1 s of work per review interval, so it must not be a shard's thread. */
     public DictionaryRegistry(CompressionSettings settings, Executor trainingExecutor) {
         this.settings = settings;
         this.sampler = new BodySampler(settings, samples -> trainingExecutor.execute(() -> reviewSamples(samples)));
@@ -50,8 +51,8 @@ public final class DictionaryRegistry implements AutoCloseable {
         preferredDictionary.compareAndSet(null, dictionary);
     }
 
-    public void offerSample(byte[] body, long monotonicNanos) {
-        sampler.offerBody(body, monotonicNanos);
+    public void offerSample(Key key, byte[] body, long monotonicNanos) {
+        sampler.offerBody(key, body, monotonicNanos);
     }
 
     /** Frees the native memory. The shards and the training executor must have stopped. */
@@ -61,7 +62,7 @@ public final class DictionaryRegistry implements AutoCloseable {
         dictionariesById.values().forEach(BodyDictionary::close);
     }
 
-    private void reviewSamples(List<byte[]> samples) {
+    private void reviewSamples(List<BodySample> samples) {
         byte[] bytes =
                 DictionaryTrainer.trainBetterDictionary(samples, settings.dictionaryBytes(), getPreferredDictionary());
         if (bytes != null) {

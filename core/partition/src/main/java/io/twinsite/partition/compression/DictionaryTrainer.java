@@ -17,10 +17,12 @@ final class DictionaryTrainer {
 
     /** Returns a dictionary that beats {@code current}, or no compression if that is null; otherwise returns null. */
     static byte @Nullable [] trainBetterDictionary(
-            List<byte[]> samples, int maxBytes, @Nullable BodyDictionary current) {
+            List<BodySample> samples, int maxBytes, @Nullable BodyDictionary current) {
         int trainingCount = (int) (samples.size() * TRAINING_FRACTION);
-        byte[][] trainingSamples = samples.subList(0, trainingCount).toArray(byte[][]::new);
-        var testSamples = samples.subList(trainingCount, samples.size());
+        byte[][] trainingSamples = SampleRedactor.redactSamples(samples.subList(0, trainingCount));
+        var testSamples = samples.subList(trainingCount, samples.size()).stream()
+                .map(BodySample::body)
+                .toList();
         double bestStoredBytes = MAX_RELATIVE_SIZE * measureStoredBytes(testSamples, current);
         byte[] bestDictionary = null;
         for (int dictionaryBytes : new int[] {maxBytes / SMALL_CANDIDATE_DIVISOR, maxBytes}) {

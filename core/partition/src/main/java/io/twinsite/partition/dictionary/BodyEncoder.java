@@ -2,6 +2,7 @@ package io.twinsite.partition.dictionary;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
+import io.twinsite.model.Key;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.partition.shard.ShardContext;
@@ -22,8 +23,8 @@ public final class BodyEncoder {
         this.dictionaries = dictionaries;
     }
 
-    public Content encodeContent(int flags, byte[] body, Attributes userAttributes) {
-        var dictionary = BodyCompressor.isSizeSupported(body) ? selectDictionary(body) : null;
+    public Content encodeContent(Key key, int flags, byte[] body, Attributes userAttributes) {
+        var dictionary = BodyCompressor.isSizeSupported(body) ? selectDictionary(key, body) : null;
         if (dictionary != null) {
             byte[] compressedBody = context.getCompressor().compressBody(body, dictionary);
             if (compressedBody.length < body.length) {
@@ -34,12 +35,12 @@ public final class BodyEncoder {
     }
 
     // Every leader moves to its node's preferred dictionary, because the compressor is fast only with one loaded.
-    private @Nullable BodyDictionary selectDictionary(byte[] body) {
+    private @Nullable BodyDictionary selectDictionary(Key key, byte[] body) {
         var registry = context.getDictionaries();
         if (registry.getPreferredDictionary() == null) {
             dictionaries.findLatestDictionary().ifPresent(registry::adoptDictionary);
         }
-        registry.offerSample(body, context.getMonotonicNanos());
+        registry.offerSample(key, body, context.getMonotonicNanos());
         var preferred = registry.getPreferredDictionary();
         if (preferred != null && preferred != activeDictionary) {
             bytesAwaitingInstallation += body.length;

@@ -87,7 +87,8 @@ public final class LocalWriter {
         }
         return write.update() instanceof Update.Transform transform
                 ? applyTransform(key, current, transform, write.condition(), timestamp)
-                : storeWrite(key, current, timestamp, createContent(write.update()), current.localAttributes());
+                : storeWrite(
+                        key, current, timestamp, createContent(write.key(), write.update()), current.localAttributes());
     }
 
     /**
@@ -226,7 +227,7 @@ public final class LocalWriter {
     private @Nullable Content evaluateLoser(Request.Write write, @Nullable BaseDocument base, long cas)
             throws RequestException {
         if (!write.update().keepsContent()) {
-            return createContent(write.update());
+            return createContent(write.key(), write.update());
         }
         if (base == null) {
             throw new RequestException(
@@ -250,9 +251,9 @@ public final class LocalWriter {
     }
 
     /** Returns the content of a put, or null for a delete. */
-    private @Nullable Content createContent(Update update) {
+    private @Nullable Content createContent(Key key, Update update) {
         return update instanceof Update.Put put
-                ? bodyEncoder.encodeContent(put.flags(), put.body(), Attributes.EMPTY)
+                ? bodyEncoder.encodeContent(key, put.flags(), put.body(), Attributes.EMPTY)
                 : null;
     }
 
@@ -347,7 +348,7 @@ public final class LocalWriter {
         var content = body == null
                 ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
                 : bodyEncoder.encodeContent(
-                        Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
+                        key, Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
         return new EditResult(content, editor.getLocalAttributes(), isImport);
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.partition.dictionary;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Content;
@@ -14,10 +15,12 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.compression.BodyCompressor;
+import io.twinsite.partition.state.Table;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +68,38 @@ class BodyCompressionTest {
                     .matches(document -> document.content().getSizeBytes() == 0);
             assertThat(site.listConflicts()).isEmpty();
         }
+    }
+
+    @Test
+    void trainsNoDictionaryOnValuesOfSingleDocuments() {
+        var random = new SplittableRandom(1);
+        List<String> secrets = random.longs(30).mapToObj("%016x"::formatted).toList();
+        for (int index = 0; index < 300; index++) {
+            String secret = secrets.get(index % secrets.size());
+            west.putDocument(
+                    Key.of("customer-" + index % secrets.size()),
+                    SHIPMENT.replace("Chicago", secret).formatted(1));
+        }
+
+        assertThat(west.getPartition().getOutboundStream().readMutations(1, Integer.MAX_VALUE))
+                .filteredOn(mutation -> mutation.kind() == Mutation.Kind.DICTIONARY)
+                .isNotEmpty()
+                .allSatisfy(entry -> assertThat(new String(entry.content().body(), ISO_8859_1))
+                        .doesNotContain(secrets));
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "dictionaries that no body uses")
+    void removesDictionaryThatNoBodyUses() {
+        east.deleteDocument(KEY);
+        TestStream.exchangeMutations(east, west);
+
+        east.runFor(Duration.ofMinutes(10));
+
+        var table = east.getContext().getStorage().getPartition(0).getTable(Table.DICTIONARIES.getId());
+        assertThat(table.scanRecords(new byte[0], null, 1, 1))
+                .as("dictionaries that no body uses")
+                .isEmpty();
     }
 
     @Test
@@ -154,6 +189,12 @@ class BodyCompressionTest {
     /** Writes enough documents to train and install a dictionary, and returns the last body. */
     private String writeDocuments(String format) {
         for (int index = 0; index < 300; index++) {
+            // A dictionary holds only what several keys share.
+            byte[] sample = format.formatted(index).getBytes(ISO_8859_1);
+            east.getContext()
+                    .getDictionaries()
+                    .offerSample(
+                            Key.of("sample-" + index), sample, east.getContext().getMonotonicNanos());
             east.putDocument(KEY, format.formatted(index));
         }
         return format.formatted(299);
