@@ -20,15 +20,27 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Connects the KV port to a running node. */
-record NodeBackend(NodeServices services, VerdictGateway verdicts, List<? extends EventExecutor> shardLoops)
+record NodeBackend(
+        NodeServices services,
+        VerdictGateway verdicts,
+        List<? extends EventExecutor> shardLoops,
+        Semaphore verdictPermits)
         implements KvBackend {
+    /** A verdict query holds a virtual thread and may wait for the link, so it must not use the buffers of writes. */
+    private static final int MAX_VERDICT_QUERY_COUNT = 4096;
+
     private static final int CORES_PER_LOOKUP_THREAD = 4;
     private static final Executor LOOKUP_EXECUTOR = Executors.newFixedThreadPool(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOKUP_THREAD),
             Thread.ofPlatform().name("lookup-", 0).daemon().factory());
+
+    NodeBackend(NodeServices services, VerdictGateway verdicts, List<? extends EventExecutor> shardLoops) {
+        this(services, verdicts, shardLoops, new Semaphore(MAX_VERDICT_QUERY_COUNT));
+    }
 
     @Override
     public int getPartitionCount() {
@@ -52,7 +64,13 @@ record NodeBackend(NodeServices services, VerdictGateway verdicts, List<? extend
 
     @Override
     public CompletableFuture<Verdict> findVerdict(Key key, long timestamp) {
-        return CompletableFuture.supplyAsync(() -> queryVerdict(key, timestamp), Thread::startVirtualThread);
+        if (!verdictPermits.tryAcquire()) {
+            return CompletableFuture.failedFuture(new RefusedException(
+                    KvStatus.TEMPORARY_FAILURE,
+                    "too many verdict queries are in progress: query_count exceeds limit=" + MAX_VERDICT_QUERY_COUNT));
+        }
+        return CompletableFuture.supplyAsync(() -> queryVerdict(key, timestamp), Thread::startVirtualThread)
+                .whenComplete((_, _) -> verdictPermits.release());
     }
 
     @Override
