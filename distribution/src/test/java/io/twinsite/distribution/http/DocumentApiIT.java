@@ -28,6 +28,7 @@ import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.local.ManagedProcess;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,23 @@ class DocumentApiIT {
             assertThat(conflict.loser().request().at("/operations/0/value").asText())
                     .isEqualTo("true");
         });
+    }
+
+    @Test
+    void queuedWritesLeaveBuffersToLockHolder() {
+        String token = createLockedDocument("contended");
+        byte[] body = new byte[4 << 20];
+        var waitingWrites = new ArrayList<CompletableFuture<Integer>>();
+        for (int writeCount = 1; writeCount <= 26; writeCount++) {
+            waitingWrites.add(CompletableFuture.supplyAsync(
+                    () -> east.sendRequest(createPut("contended").setBody(body)).statusCode(),
+                    Thread::startVirtualThread));
+            waitUntilQueued("contended", writeCount);
+        }
+
+        east.fetchBytes(createPut("contended").setHeader("Lock-Token", token).setBody(body));
+
+        assertThat(waitingWrites).map(CompletableFuture::join).containsOnly(409);
     }
 
     @Test

@@ -46,8 +46,7 @@ final class ContentRoutes {
                 content,
                 () -> documents.inspectKey(services.self().site(), key).found(),
                 services.storage().getClusterVersion());
-        return StoreResponses.toWriteResponse(
-                documents.executeRequest(new Request.Write(key, update, condition)), true);
+        return StoreResponses.executeWrite(documents, request, new Request.Write(key, update, condition), true);
     }
 
     private static Content decodeContent(byte[] body) {

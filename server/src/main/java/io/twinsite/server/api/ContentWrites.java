@@ -1,5 +1,6 @@
 package io.twinsite.server.api;
 
+import io.twinsite.model.AttributeRules;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
@@ -45,7 +46,7 @@ final class ContentWrites {
         }
         var jsonByName = content.userAttributes().toMap();
         var edits = new ArrayList<AttributeEdit>();
-        jsonByName.forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(quoteName(name), json)));
+        jsonByName.forEach((name, json) -> edits.add(AttributeEdit.ofUpsert(AttributeRules.quoteName(name), json)));
         if (clusterVersion.isActive(ClusterVersion.V3)) {
             return new Update.Edit(edits, content.body(), false, content.flags(), /* clearsUserAttributes= */ true);
         }
@@ -57,19 +58,13 @@ final class ContentWrites {
         for (String name : currentContent.userAttributes().toMap().keySet()) {
             if (!jsonByName.containsKey(name)) {
                 // The upsert lets the removal succeed even if another write has removed the attribute since.
-                edits.add(AttributeEdit.ofUpsert(quoteName(name), "0"));
-                edits.add(AttributeEdit.ofRemove(quoteName(name)));
+                edits.add(AttributeEdit.ofUpsert(AttributeRules.quoteName(name), "0"));
+                edits.add(AttributeEdit.ofRemove(AttributeRules.quoteName(name)));
             }
         }
         if (content.flags() == currentContent.flags() && !clusterVersion.isActive(ClusterVersion.V2)) {
             return new Update.Edit(edits, content.body());
         }
         return new Update.Edit(edits, content.body(), false, content.flags());
-    }
-
-    // Needless quotes could make the path longer than the one that created the attribute, and exceed the path limit.
-    private static String quoteName(String name) {
-        boolean needsQuotes = name.contains(".") || name.contains("[") || name.contains("`");
-        return needsQuotes ? "`" + name.replace("`", "``") + "`" : name;
     }
 }

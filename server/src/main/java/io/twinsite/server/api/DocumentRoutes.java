@@ -140,7 +140,7 @@ final class DocumentRoutes {
         boolean replyWhenQueued = condition.isEmpty() && DocumentHeaders.prefersAsyncResponse(request);
         var write = new Request.Write(
                 request.parameters().getKey(), update, condition.orElse(defaultCondition), replyWhenQueued);
-        return StoreResponses.toWriteResponse(documents.executeRequest(write), condition.isPresent());
+        return StoreResponses.executeWrite(documents, request, write, condition.isPresent());
     }
 
     private static String getAttributePath(ApiRequest request) {

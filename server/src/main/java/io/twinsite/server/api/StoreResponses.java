@@ -3,13 +3,18 @@ package io.twinsite.server.api;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.protocol.http.WriteResult;
+import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.http.ApiException;
+import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
+import io.twinsite.server.http.HttpLimits;
+import java.util.function.Supplier;
 
 /** Translates the store's responses to HTTP. */
 final class StoreResponses {
@@ -21,6 +26,16 @@ final class StoreResponses {
             throw new ApiException(toProblemCode(failure.code()), failure.message());
         }
         return expectedType.cast(response);
+    }
+
+    /** Executes {@code write}. If its request draws on the node's shared buffers, it leaves them once it is queued. */
+    static ApiResponse executeWrite(
+            DocumentGateway documents, ApiRequest request, Request.Write write, boolean isConditional) {
+        if (request.body().length <= HttpLimits.PRIVATE_BYTES) {
+            return toWriteResponse(documents.executeRequest(write), isConditional);
+        }
+        Supplier<Response> result = documents.startWrite(write);
+        return ApiResponse.ofContinuation(() -> toWriteResponse(result.get(), isConditional));
     }
 
     /** Returns the answer to a write. An absent document fails the precondition of one that {@code isConditional}. */

@@ -1,6 +1,7 @@
 package io.twinsite.server.gateway;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ErrorCode;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes document requests at the leader of their partition. */
@@ -40,6 +42,7 @@ public final class DocumentGateway {
     private final NodeServices services;
     private final LeaderRouter router;
     private final LocalReplicas replicas;
+    private final QueuedWrites queuedWrites;
     private final Procedure<Request, Response> requestProcedure;
     /** Has a name that release 0.1 lacks, because its leaders would ignore the flags of an edit. */
     private final Procedure<Request, Response> editWithFlagsProcedure;
@@ -64,6 +67,7 @@ public final class DocumentGateway {
         this.services = services;
         this.router = router;
         this.replicas = replicas;
+        this.queuedWrites = new QueuedWrites(services, router, WRITE_POLICY);
         this.requestProcedure =
                 new Procedure<>(services, "document.execute", Request.class, Response.class, this::executeLocally);
         this.editWithFlagsProcedure = new Procedure<>(
@@ -83,6 +87,15 @@ public final class DocumentGateway {
                 && !services.storage().getClusterVersion().isActive(ClusterVersion.V2);
         var procedure = mayLoseFlags ? editWithFlagsProcedure : requestProcedure;
         return router.callLeader(router.getLocalSite(), request.key(), procedure, request, policy);
+    }
+
+    /** Returns once {@code write} is answered or durably queued. The result waits for the response, and holds no body. */
+    public Supplier<Response> startWrite(Request.Write write) {
+        if (services.storage().getClusterVersion().isActive(ClusterVersion.V3)) {
+            return queuedWrites.startWrite(write);
+        }
+        Response response = executeRequest(write);
+        return () -> response;
     }
 
     /**
@@ -155,7 +168,19 @@ public final class DocumentGateway {
     }
 
     private Response executeLocally(Request request) {
-        return submitRequest(request, Function.identity());
+        return submitRequest(request, DocumentGateway::omitLockedBody);
+    }
+
+    // The HTTP API returns only a lock's token.
+    private static Response omitLockedBody(Response response) {
+        return response instanceof Response.LockGranted(long token, Document document)
+                ? new Response.LockGranted(
+                        token,
+                        new Document(
+                                document.key(),
+                                document.metadata(),
+                                document.content().omitBody()))
+                : response;
     }
 
     /** Submits {@code request} to its local shard, on whose thread {@code mapper} runs. */

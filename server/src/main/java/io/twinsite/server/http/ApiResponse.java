@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.Problem;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamer if not null, writes the body in place of {@code body}, after the headers were sent
  * @param onWritten runs when the socket has taken the response, or cannot take it
+ * @param continuation if not null, waits for the real response, after the request's body has been released
  */
 public record ApiResponse(
         HttpResponseStatus status,
         HttpHeaders headers,
         byte[] body,
         @Nullable Consumer<LineStream> streamer,
-        Runnable onWritten) {
+        Runnable onWritten,
+        @Nullable Supplier<ApiResponse> continuation) {
     // A stored document that a browser opens must not run with the console's origin.
     private static final String DEFAULT_SECURITY_POLICY = "default-src 'none'; frame-ancestors 'none'; sandbox";
     private static final byte[] NO_BODY = {};
+
+    private ApiResponse(
+            HttpResponseStatus status,
+            HttpHeaders headers,
+            byte[] body,
+            @Nullable Consumer<LineStream> streamer,
+            Runnable onWritten) {
+        this(status, headers, body, streamer, onWritten, null);
+    }
+
+    /** {@code continuation} must not refer to the request's body. */
+    public static ApiResponse ofContinuation(Supplier<ApiResponse> continuation) {
+        return new ApiResponse(HttpResponseStatus.PROCESSING, createHeaders(), NO_BODY, null, () -> {}, continuation);
+    }
 
     public static ApiResponse ofStatus(HttpResponseStatus status) {
         return new ApiResponse(status, createHeaders(), NO_BODY, null, () -> {});
@@ -62,6 +79,14 @@ public record ApiResponse(
             case OVERLOADED, UNAVAILABLE -> response.setHeader(HttpHeaderNames.RETRY_AFTER, "1");
             default -> response;
         };
+    }
+
+    ApiResponse awaitFinalResponse() {
+        try {
+            return continuation == null ? this : continuation.get();
+        } catch (RuntimeException exception) {
+            return ofProblem(ApiException.fromException(exception));
+        }
     }
 
     public ApiResponse withOnWritten(Runnable listener) {

@@ -206,7 +206,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Thread.startVirtualThread(() -> {
             boolean keepAlive = false;
             try {
-                keepAlive = writeResponse(request, responseSupplier.get());
+                keepAlive = writeResponse(request, responseSupplier.get().awaitFinalResponse());
             } catch (RuntimeException exception) {
                 LOG.debug(
                         "HTTP response was truncated: {}",

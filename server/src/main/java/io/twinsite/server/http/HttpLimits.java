@@ -12,7 +12,7 @@ import java.time.Duration;
  */
 public record HttpLimits(int maxConnectionCount, long poolBytes, Duration transferTimeout) {
     /** Holds the response to any write, so a write that took effect is never answered as overloaded. */
-    static final int PRIVATE_BYTES = 16 << 10;
+    public static final int PRIVATE_BYTES = 16 << 10;
 
     private static final int MAX_CONNECTION_COUNT = 10_000;
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(2);

@@ -30,6 +30,14 @@ public final class ClusterRpc implements PeerListener {
 
     private static final String UNKNOWN_METHOD = "unknown RPC method: method=";
 
+    /** A response of up to this size waits while its connection is full. A larger one is replaced by a failure. */
+    private static final int MAX_WAITING_RESPONSE_BYTES = 128 << 10;
+
+    private static final Duration RESPONSE_RETRY_INTERVAL = Duration.ofMillis(20);
+
+    /** The timeout of a forwarded write. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
+
     private record PendingCall(NodeId target, CompletableFuture<byte[]> result, Future<?> timer) {}
 
     private final NodeId self;
@@ -155,8 +163,24 @@ public final class ClusterRpc implements PeerListener {
         byte[] request = reader.readBytes();
         handlerExecutor.execute(() -> {
             byte[] response = runHandler(callId, method, request);
-            eventLoop.execute(() -> connection.sendFrame(FrameKind.RPC_RESPONSE, response, response.length));
+            eventLoop.execute(() ->
+                    sendResponse(connection, callId, response, RESPONSE_TIMEOUT.dividedBy(RESPONSE_RETRY_INTERVAL)));
         });
+    }
+
+    private void sendResponse(PeerConnection connection, long callId, byte[] response, long retryCount) {
+        if (connection.sendFrame(FrameKind.RPC_RESPONSE, response, response.length)
+                || retryCount == 0
+                || !isConnected(connection.getPeer())) {
+            return;
+        }
+        byte[] waitingResponse = response.length <= MAX_WAITING_RESPONSE_BYTES
+                ? response
+                : encodeFailure(callId, "the connection's send buffer is full: response_bytes=" + response.length);
+        var _ = eventLoop.schedule(
+                () -> sendResponse(connection, callId, waitingResponse, retryCount - 1),
+                RESPONSE_RETRY_INTERVAL.toNanos(),
+                TimeUnit.NANOSECONDS);
     }
 
     private byte[] runHandler(long callId, String method, byte[] request) {

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.Site;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.shard.peer.NodeId;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,11 +25,13 @@ final class ClusterRpcTest {
 
     private final LoopbackPeers peers = new LoopbackPeers();
     private ClusterRpc caller;
+    private ClusterRpc callee;
 
     @BeforeEach
     void connectNodes() throws InterruptedException {
         caller = startNode(new NodeId(Site.EAST, 1));
-        startNode(CALLEE).registerHandler("echo", request -> request);
+        callee = startNode(CALLEE);
+        callee.registerHandler("echo", request -> request);
         while (!caller.isConnected(CALLEE)) {
             Thread.sleep(10);
         }
@@ -43,6 +48,35 @@ final class ClusterRpcTest {
         new Random(1).nextBytes(payload);
 
         assertThat(callNode(CALLEE, "echo", payload)).isEqualTo(payload);
+    }
+
+    @Test
+    void answersEveryCallWhileLargeResponsesFillTheConnection() {
+        int largeCallCount = 7;
+        var callerBlocked = new CompletableFuture<Void>();
+        callee.registerHandler("allocate", request -> {
+            callerBlocked.join();
+            Blocking.sleepFor(Duration.ofMillis(request[0] == 0 ? 1000 : 0));
+            return new byte[request[0] << 20];
+        });
+        var ready = new CompletableFuture<byte[]>();
+        callee.registerHandler("wait", _ -> ready.join());
+        var largeCalls = Stream.generate(
+                        () -> caller.callNode(CALLEE, "allocate", new byte[] {16}, Duration.ofMinutes(1)))
+                .limit(largeCallCount)
+                .toList();
+        var smallCall = caller.callNode(CALLEE, "allocate", new byte[] {0}, Duration.ofMinutes(1));
+
+        // This stage runs on the caller's event loop, which reads no response meanwhile.
+        var _ = caller.callNode(CALLEE, "wait", new byte[0], Duration.ofMinutes(1))
+                .thenRun(() -> {
+                    callerBlocked.complete(null);
+                    Blocking.sleepFor(Duration.ofSeconds(2));
+                });
+        ready.complete(new byte[0]);
+
+        assertThat(smallCall).succeedsWithin(Duration.ofSeconds(20));
+        assertThat(largeCalls).allMatch(call -> Blocking.awaitCompletion(call, Duration.ofSeconds(20)));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.partition.api.QueueListener;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
@@ -35,10 +36,19 @@ final class QueueWaiters {
     /** The latest expiry of any lock in this leadership. A release does not lower it, because it may be discarded. */
     private long maxExpiryNanos;
 
-    private record Waiter(DeferredReplies replies, long position, ReplyAddress address, boolean isAddressStored)
+    private record Waiter(
+            DeferredReplies replies,
+            long position,
+            ReplyAddress address,
+            boolean isAddressStored,
+            Consumer<Response> callback)
             implements CommitListener {
         @Override
-        public void onCommitted() {}
+        public void onCommitted() {
+            if (callback instanceof QueueListener listener) {
+                listener.onQueued();
+            }
+        }
 
         @Override
         public void onResolved(ProposalOutcome enqueueOutcome) {
@@ -75,7 +85,7 @@ final class QueueWaiters {
 
     /** Registers the client of the write that the open entry queues at {@code position}. */
     void addWaiter(long position, ReplyAddress address, DeferredWrite.Local write, Consumer<Response> callback) {
-        var waiter = new Waiter(replies, position, address, write.replyAddress() != null);
+        var waiter = new Waiter(replies, position, address, write.replyAddress() != null, callback);
         replies.addWaiter(address.waiterId(), callback);
         waiters.add(waiter);
         state.addCommitListener(waiter);

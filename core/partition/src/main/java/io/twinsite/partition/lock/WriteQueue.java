@@ -60,7 +60,7 @@ final class WriteQueue {
         this.editEndPosition = lockRecord.localWriteCount > 0 ? lockRecord.tailPosition : 0;
         this.waiters = new QueueWaiters(state);
         this.resourceLimits = state.getContext().getResourceLimits();
-        resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos());
+        resourceLimits.getDrainBudget().updateQueue(0, estimateDrainNanos());
     }
 
     boolean mayHoldDelete() {
@@ -143,7 +143,7 @@ final class WriteQueue {
         state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).consumeBudget(sizeBytes);
         updateCounts(write, -1, -sizeBytes);
         rewriteCosts.removeEntry(position, write);
-        resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos() - oldDrainNanos);
+        resourceLimits.getDrainBudget().updateQueue(oldDrainNanos, estimateDrainNanos());
         return new Head(position, write, waiters.removeWaiter(position, write));
     }
 
@@ -155,7 +155,7 @@ final class WriteQueue {
 
     /** Ends the leadership. The queued writes are applied under the next leader. */
     void close() {
-        resourceLimits.getDrainBudget().addDrainNanos(-estimateDrainNanos());
+        resourceLimits.getDrainBudget().updateQueue(estimateDrainNanos(), 0);
         waiters.close();
     }
 
@@ -169,7 +169,7 @@ final class WriteQueue {
         state.getContext().getScheduler().getQueue(WorkClass.LOCK_DRAIN).extendBudget(value.length);
         updateCounts(write, 1, value.length + write.chargedBytes());
         rewriteCosts.addEntry(position, write, value.length, rewriteBytes);
-        resourceLimits.getDrainBudget().addDrainNanos(estimateDrainNanos() - oldDrainNanos);
+        resourceLimits.getDrainBudget().updateQueue(oldDrainNanos, estimateDrainNanos());
     }
 
     private byte[] readHead() {

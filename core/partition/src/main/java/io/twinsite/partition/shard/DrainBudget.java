@@ -12,14 +12,17 @@ public final class DrainBudget {
     /** The rest of the deadline is slack for load, failovers and replicated writes, which cannot be refused. */
     public static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(6);
 
-    /** Short queues have a higher limit, so that one hot document causes no refusals on the others. */
-    private static final Duration MAX_DRAIN_TIME_FOR_SHORT_QUEUE = MAX_DRAIN_TIME.plusSeconds(1);
+    /** Short queues have this much of their own, so that a hot document or a link's backlog causes no refusals on others. */
+    private static final long MAX_SHORT_QUEUE_SUM_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long MAX_SHORT_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long NANOS_PER_WRITE = 12_000;
     private static final long NANOS_PER_BYTE = 16;
 
     private long drainNanos;
+
+    /** The time in which a short queue drains. Queues take turns, so a long one counts only as a short one. */
+    private long shortQueueNanos;
 
     DrainBudget() {}
 
@@ -31,15 +34,28 @@ public final class DrainBudget {
         drainNanos += deltaNanos;
     }
 
+    public void updateQueue(long oldQueueNanos, long newQueueNanos) {
+        addDrainNanos(newQueueNanos - oldQueueNanos);
+        shortQueueNanos += getShortQueueShare(newQueueNanos) - getShortQueueShare(oldQueueNanos);
+    }
+
+    private static long getShortQueueShare(long queueNanos) {
+        return Math.min(queueNanos, MAX_SHORT_QUEUE_NANOS);
+    }
+
     /** Returns why a local write of {@code sizeBytes} may not join a queue of {@code queueNanos}, or null if it may. */
     @Nullable
     String findRefusalReason(long queueNanos, int sizeBytes) {
         long writeNanos = estimateDrainNanos(1, sizeBytes);
-        var limit = queueNanos + writeNanos <= MAX_SHORT_QUEUE_NANOS ? MAX_DRAIN_TIME_FOR_SHORT_QUEUE : MAX_DRAIN_TIME;
+        if (queueNanos + writeNanos <= MAX_SHORT_QUEUE_NANOS
+                && Math.min(shortQueueNanos, drainNanos - MAX_DRAIN_TIME.toNanos()) + writeNanos
+                        <= MAX_SHORT_QUEUE_SUM_NANOS) {
+            return null;
+        }
         long estimatedMillis = Math.ceilDiv(drainNanos + writeNanos, TimeUnit.MILLISECONDS.toNanos(1));
-        return estimatedMillis <= limit.toMillis()
+        return estimatedMillis <= MAX_DRAIN_TIME.toMillis()
                 ? null
                 : "the writes queued behind locks would not land in time: estimated_drain_ms=" + estimatedMillis
-                        + ", limit=" + limit.toMillis();
+                        + ", limit=" + MAX_DRAIN_TIME.toMillis();
     }
 }

@@ -11,6 +11,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.shard.DrainBudget;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,28 @@ class QueueAdmissionTest {
 
         assertThat(east.getBody(otherKey)).isEqualTo("deferred");
         assertThat(east.getBody(KEY)).hasSameSizeAs(LARGE_BODY);
+    }
+
+    @Test
+    void admitsShortQueueBesideBacklogOfAnySize() {
+        leaveBudgetForWrites(-1000);
+
+        east.executeRequest(createPut(KEY, "deferred"));
+
+        assertThat(east.getStatus().deferredCount()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "estimated_drain_ms")
+    void admitsLocalWriteBehindReplicatedBacklog() {
+        leaveBudgetForWrites(1);
+        var west = new TestSite(Site.WEST);
+        west.putDocument(KEY, LARGE_BODY);
+        west.putDocument(KEY, LARGE_BODY);
+        TestStream.exchangeMutations(east, west);
+
+        assertThat(east.executeRequest(createPut(KEY, "deferred")).getResponse())
+                .isNull();
     }
 
     private long createLockedDocument(Key key) {

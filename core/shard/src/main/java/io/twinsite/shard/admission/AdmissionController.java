@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.twinsite.model.Key;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.QueueListener;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
@@ -94,7 +95,7 @@ public final class AdmissionController {
     }
 
     // This holds no request, because a write's callback may wait for a lock while its body is on disk.
-    private final class CountingCallback implements RequestCallback {
+    private final class CountingCallback implements RequestCallback, QueueListener {
         private final Consumer<Response> callback;
         boolean isRedirected;
 
@@ -113,6 +114,13 @@ public final class AdmissionController {
                 isRedirected = true;
             }
             callback.accept(response);
+        }
+
+        @Override
+        public void onQueued() {
+            if (callback instanceof QueueListener listener) {
+                listener.onQueued();
+            }
         }
 
         @Override

@@ -1,0 +1,11 @@
+# A link's backlog behind a lock refused writes to other documents
+
+An independent test healed a link with 900,000 writes to 20 documents that were locked at the target. They exceeded the shard's drain
+budget, so for 28 s it refused even a small write to another locked document. The drain took 16 s.
+
+Queues take turns, so a long one delays a short one little. Short queues now have a budget in which every queue counts for at most 5 ms.
+
+Still open: such a backlog can miss the 10 s deadline, and local writes that join a long queue are refused meanwhile. Holding it back in the stream
+would delay the partition's other keys instead.
+
+Tests: `QueueAdmissionTest.admitsShortQueueBesideBacklogOfAnySize`, and `admitsLocalWriteBehindReplicatedBacklog`, which is expected to fail.
