@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the change feed of some partitions with one response from each leader, and resumes after a failover. */
 final class FeedFollower implements AutoCloseable {
-    private static final String HEARTBEAT_INTERVAL = "5s";
+    private static final String HEARTBEAT_INTERVAL = "2s";
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(500);
 
     /** Bounds the length of the request line, which carries one cursor for each partition. */
@@ -143,7 +144,8 @@ final class FeedFollower implements AutoCloseable {
                         "partitions", partitions.stream().map(String::valueOf).collect(Collectors.joining(",")))
                 .setParameter("kinds", "put")
                 .setParameter("follow", true)
-                .setParameter("heartbeat", HEARTBEAT_INTERVAL);
+                .setParameter("heartbeat", HEARTBEAT_INTERVAL)
+                .setTimeout(READ_TIMEOUT);
         return cursor.isEmpty() ? request : request.setParameter("cursor", cursor);
     }
 

@@ -7,7 +7,6 @@ import java.util.concurrent.Semaphore;
 
 /** Bounds the memory that one kind of read holds at a node. A read reserves its bytes before it loads them. Thread-safe. */
 public final class ReadBudget {
-    /** Shorter than the read timeouts of the command line. */
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
     private static final int HEAP_DIVISOR = 32;
