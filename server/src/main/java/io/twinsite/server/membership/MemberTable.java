@@ -1,5 +1,7 @@
 package io.twinsite.server.membership;
 
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
@@ -20,7 +22,11 @@ record MemberTable(int formatVersion, List<Entry> entries) {
             Comparator.comparingLong(Entry::version).thenComparing(Entry::toString);
     static final MemberTable EMPTY = new MemberTable(FORMAT_VERSION, List.of());
 
-    record Entry(Member member, MemberState state, long version) {}
+    /** After a rollback, release 0.1.1 reads {@code state} only in upper case. */
+    record Entry(
+            Member member,
+            @JsonSerialize(using = ToStringSerializer.class) MemberState state,
+            long version) {}
 
     MemberTable {
         if (formatVersion != FORMAT_VERSION) {

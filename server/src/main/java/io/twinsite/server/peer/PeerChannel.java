@@ -11,6 +11,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
+import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.ShardTransport;
@@ -75,7 +76,7 @@ public final class PeerChannel {
     /** May be called from any thread. */
     public void startDialing() {
         var _ = eventLoop.scheduleWithFixedDelay(
-                this::reconcileConnections, 0, REDIAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                new PeriodicTask(this::reconcileConnections), 0, REDIAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Drops the frames to {@code peers} and delays all others, for fault injection. May be called from any thread. */

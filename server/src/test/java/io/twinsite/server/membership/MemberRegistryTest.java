@@ -8,20 +8,48 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.protocol.http.MemberState;
+import io.twinsite.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberRegistryTest {
     @Test
     void newNodeDialsEveryConfiguredNodeUntilItHasTheClusterTable(@TempDir Path directory) {
+        MemberRegistry registry = createRegistry(directory);
+
+        registry.mergeEntries(List.of(new MemberTable.Entry(createMember("east-5"), MemberState.ACTIVE, 0)));
+        assertThat(registry.listSeedMembers()).containsExactly(createMember("east-4"));
+
+        registry.mergeEntries(List.of(new MemberTable.Entry(createMember("east-1"), MemberState.REMOVED, 7)));
+        assertThat(registry.listSeedMembers()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east-3", "east-7"})
+    @ExpectedFailure(messagePattern = "new-host")
+    void dialsNodeAtAddressThatItAnnounces(String name, @TempDir Path directory) {
+        MemberRegistry registry = createRegistry(directory);
+        Member old = createMember(name);
+        registry.mergeEntries(List.of(new MemberTable.Entry(old, MemberState.ACTIVE, 7)));
+        var moved = new Member(old.name(), "new-host", 1, 2, 3, old.rack(), null, old.initial());
+
+        registry.mergeEntries(List.of(new MemberTable.Entry(moved, MemberState.ACTIVE, 0)));
+
+        assertThat(registry.getSiteEntries().get(old.name().number()).member().host())
+                .isEqualTo("new-host");
+    }
+
+    private static MemberRegistry createRegistry(Path directory) {
         List<Member> members = Stream.of(
                         "east-1", "east-2", "east-3", "east-4", "east-5", "east-6", "west-1", "west-2", "west-3")
                 .map(MemberRegistryTest::createMember)
                 .toList();
-        var registry = new MemberRegistry(
+        return new MemberRegistry(
                 new NodeConfig(
                         NodeName.parse("east-6"),
                         "test",
@@ -37,12 +65,6 @@ class MemberRegistryTest {
                         false,
                         Tuning.DEFAULTS),
                 ClusterVersion.createLatest());
-
-        registry.mergeEntries(List.of(new MemberTable.Entry(createMember("east-5"), MemberState.ACTIVE, 0)));
-        assertThat(registry.listSeedMembers()).containsExactly(createMember("east-4"));
-
-        registry.mergeEntries(List.of(new MemberTable.Entry(createMember("east-1"), MemberState.REMOVED, 7)));
-        assertThat(registry.listSeedMembers()).isEmpty();
     }
 
     private static Member createMember(String text) {
