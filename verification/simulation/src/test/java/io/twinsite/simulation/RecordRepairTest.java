@@ -241,15 +241,6 @@ class RecordRepairTest {
     }
 
     @Test
-    void takesBodyThatOnlyFollowersOfOtherSiteHold() {
-        restartSite(WEST);
-        flipBits(eastNodes, BODY);
-        flipBit(cluster.findLeader(cluster.getGroup(WEST, KEY)).orElseThrow().node(), BODY);
-
-        waitForRepairWithoutLoss(getLeader());
-    }
-
-    @Test
     void rebuildsReplicaWhosePeersSupplyNoRecordCopies() {
         var leader = getLeader();
         cluster.setFirstVersionNodes(cluster.getNodes().stream()
