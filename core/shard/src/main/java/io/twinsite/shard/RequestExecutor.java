@@ -2,6 +2,7 @@ package io.twinsite.shard;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.BodyScan;
@@ -181,7 +182,7 @@ final class RequestExecutor implements AdmissionController.Host {
     }
 
     // The request is not yet validated, so its paths are not parsed.
-    private static boolean mayReadContent(Request request) {
+    private boolean mayReadContent(Request request) {
         // A holder's write retains the content for the queued edits.
         if (!(request instanceof Request.Write write) || write.condition().hasLockToken()) {
             return true;
@@ -189,7 +190,9 @@ final class RequestExecutor implements AdmissionController.Host {
         if (!(write.update() instanceof Update.Edit edit)) {
             return write.update().keepsContent();
         }
+        // An import reads the user attributes if they may exceed the size limit together with the local ones.
         return edit.body() != null
+                || getDocuments(write.key()).estimateSizeBytes(write.key()) > Limits.MAX_ATTRIBUTE_BYTES / 4 * 3
                 || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);
     }
 }

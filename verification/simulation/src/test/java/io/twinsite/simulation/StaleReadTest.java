@@ -138,6 +138,17 @@ class StaleReadTest {
         assertThat(measureReadDuration()).isLessThan(Duration.ofMillis(50));
     }
 
+    @Test
+    void servesAtOnceAfterReelectionWithoutLink() {
+        scenario.cutLink();
+        List<SimulatedNode> followers = listOtherNodes(findLeaderNode());
+        followers.forEach(node -> node.getProcess().setPaused(true));
+        scheduler.runFor(Duration.ofSeconds(5));
+        followers.forEach(node -> node.getProcess().setPaused(false));
+
+        assertThat(measureReadDuration()).isLessThan(Duration.ofMillis(50));
+    }
+
     private Version writeVersion() {
         var written = (Response.Written) scenario.putDocument(Site.EAST, 0);
         scheduler.runFor(Duration.ofSeconds(2));
