@@ -40,6 +40,8 @@ final class PageBudget {
 
         /** Returns the page of {@code reader} unless the budget is exhausted. Call it on the shard's thread. */
         Optional<ScanPage> tryReadPage(Supplier<ScanPage> reader) {
+            // A query is repeated if one of its later reads needs a load, and must not wait for its own page.
+            setPageBytes(0);
             if (usedBytes.get() >= MAX_BYTES) {
                 return Optional.empty();
             }

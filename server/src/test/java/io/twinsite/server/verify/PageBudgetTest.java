@@ -37,6 +37,13 @@ class PageBudgetTest {
     }
 
     @Test
+    void replacesPageOfRepeatedQuery() {
+        assertThat(first.tryReadPage(() -> largePage)).isPresent();
+
+        assertThat(first.tryReadPage(() -> largePage)).isPresent();
+    }
+
+    @Test
     void chargesNothingForReadAfterEndOfScan() {
         first.close();
 
