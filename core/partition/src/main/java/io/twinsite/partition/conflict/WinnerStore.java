@@ -5,7 +5,6 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.model.WinnerContent;
-import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.state.Table;
@@ -180,10 +179,8 @@ public final class WinnerStore {
 
     void putContent(byte[] rowKey, WinnerContent content) {
         byte[] value = WinnerRows.encodeContent(content);
-        int sizeBytes = value.length;
         state.putRecord(Table.CONFLICT_WINNERS, rowKey, value);
-        resourceLimits.addPendingWinnerBytes(sizeBytes);
-        state.addCommitListener(CommitListener.ofEitherOutcome(() -> resourceLimits.addPendingWinnerBytes(-sizeBytes)));
+        state.chargeCopiedContent(value.length);
     }
 
     private void putCount(long winnerId, long referenceCount) {

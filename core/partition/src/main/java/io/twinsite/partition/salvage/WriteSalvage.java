@@ -36,6 +36,7 @@ public final class WriteSalvage implements Salvage {
     private long shippedSequence;
     private long firstUnreadableSequence = Long.MAX_VALUE;
     private long unreadableCount;
+    private boolean hasSlot;
     private SalvageStore.@Nullable SalvageFile file;
     private @Nullable Future<?> completion;
 
@@ -62,7 +63,7 @@ public final class WriteSalvage implements Salvage {
                 readCount++) {
             nextSequence = Math.max(nextSequence, Math.max(shippedSequence + 1, backlog.getFirstSequence()));
             if (nextSequence > Math.min(lastBacklogSequence, backlog.getLastSequence())) {
-                return true;
+                return hasSlot || state.getContext().getSalvageSlots().isAvailable();
             }
             saveBacklogBatch();
         }
@@ -76,6 +77,7 @@ public final class WriteSalvage implements Salvage {
             return;
         }
         byte[] entry = fragments.assembleEntry(payload);
+        setHasSlot(entry == null);
         if (entry == null) {
             return;
         }
@@ -91,6 +93,8 @@ public final class WriteSalvage implements Salvage {
 
     @Override
     public boolean tryFinish() {
+        fragments.clear();
+        setHasSlot(false);
         if (file == null && unreadableCount == 0) {
             return true;
         }
@@ -103,6 +107,15 @@ public final class WriteSalvage implements Salvage {
                     completion.exceptionNow());
         }
         return completion.state() == Future.State.SUCCESS;
+    }
+
+    private void setHasSlot(boolean needsSlot) {
+        if (needsSlot && !hasSlot) {
+            state.getContext().getSalvageSlots().acquire(1);
+        } else if (hasSlot && !needsSlot) {
+            state.getContext().getSalvageSlots().release(1);
+        }
+        hasSlot = needsSlot;
     }
 
     private void saveBacklogBatch() {

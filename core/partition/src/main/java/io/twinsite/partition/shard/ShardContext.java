@@ -43,6 +43,7 @@ public final class ShardContext {
     private final DeferredReplies deferredReplies;
     private final Budget mergeScanBytes;
     private final Budget fragmentBytes;
+    private final Budget salvageSlots = new Budget(1);
     private final ChangeRing changeRing;
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
@@ -198,6 +199,11 @@ public final class ShardContext {
     /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */
     public Budget getFragmentBytes() {
         return fragmentBytes;
+    }
+
+    /** Counts the salvages that hold fragments of a log entry. */
+    public Budget getSalvageSlots() {
+        return salvageSlots;
     }
 
     public BacklogBudget getBacklogBudget() {

@@ -83,7 +83,7 @@ public final class EntryFragments {
         return assembler.getSizeBytes();
     }
 
-    void clear() {
+    public void clear() {
         assembler.clear();
         nextOffset = 0;
     }
