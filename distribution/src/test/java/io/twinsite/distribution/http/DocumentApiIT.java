@@ -99,6 +99,23 @@ class DocumentApiIT {
     }
 
     @Test
+    void lockAndDeleteIgnoreNoCondition() {
+        assertProblem(
+                east,
+                ApiRequest.delete(ApiPaths.DOCUMENT, "guarded").setHeader("If-None-Match", "*"),
+                ProblemCode.INVALID_REQUEST);
+        long cas = CLUSTER.putDocument("east", "guarded", "body").cas();
+
+        assertProblem(
+                east,
+                ApiRequest.post(ApiPaths.LOCK, "guarded").setHeader("If-Match", "\"1\""),
+                ProblemCode.PRECONDITION_FAILED);
+        assertThat(getMetadata("guarded").locked()).isFalse();
+        east.fetchBytes(ApiRequest.post(ApiPaths.LOCK, "guarded").setHeader("If-Match", "\"" + cas + "\""));
+        assertThat(getMetadata("guarded").locked()).isTrue();
+    }
+
+    @Test
     void tombstoneHasMetadataButNoBody() {
         CLUSTER.putDocument("east", "deleted", "body");
 

@@ -6,12 +6,14 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.twinsite.model.Content;
+import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.LockResult;
@@ -88,16 +90,30 @@ final class DocumentRoutes {
     }
 
     private ApiResponse deleteDocument(ApiRequest request) {
+        requireNoAbsenceCondition(request);
         return executeWrite(request, new Update.Delete(), Condition.EXISTS);
     }
 
     private ApiResponse lockDocument(ApiRequest request) {
         Duration duration = request.parameters().getDuration("ttl", MAX_LOCK_DURATION, MAX_LOCK_DURATION);
-        Response response =
-                documents.executeRequest(new Request.Lock(request.parameters().getKey(), duration.toMillis()));
-        long token = StoreResponses.requireSuccess(response, Response.LockGranted.class)
-                .token();
-        return ApiResponse.ofJson(new LockResult(Long.toUnsignedString(token)));
+        requireNoAbsenceCondition(request);
+        Key key = request.parameters().getKey();
+        Condition condition = DocumentHeaders.findMatchCondition(request).orElse(Condition.NONE);
+        var lock = StoreResponses.requireSuccess(
+                documents.executeRequest(new Request.Lock(key, duration.toMillis())), Response.LockGranted.class);
+        var failure = LocalWriter.checkCondition(key, condition, lock.document().metadata());
+        if (failure != null) {
+            // If the unlock fails, the lock expires.
+            var _ = documents.executeRequest(new Request.Unlock(key, lock.token()));
+            throw new ApiException(ProblemCode.PRECONDITION_FAILED, failure.message());
+        }
+        return ApiResponse.ofJson(new LockResult(Long.toUnsignedString(lock.token())));
+    }
+
+    private static void requireNoAbsenceCondition(ApiRequest request) {
+        request.findHeader(HttpHeaderNames.IF_NONE_MATCH).ifPresent(value -> {
+            throw ApiException.ofInvalidRequest("the request needs an existing document: If-None-Match=" + value);
+        });
     }
 
     private ApiResponse unlockDocument(ApiRequest request) {
