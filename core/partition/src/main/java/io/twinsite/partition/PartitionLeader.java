@@ -227,8 +227,7 @@ final class PartitionLeader {
         var resourceLimits = context.getResourceLimits();
         // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
         if (locks.isReleaseByHolder(request)) {
-            return resourceLimits.checkRelease(
-                    request instanceof Request.Write write ? transformer.estimateResultBytes(write) : 0);
+            return resourceLimits.checkRelease(locks.estimateReleaseBytes(request));
         }
         if (state.isRequestLimitReached()) {
             return TOO_MANY_REQUESTS;

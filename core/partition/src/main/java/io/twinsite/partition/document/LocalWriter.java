@@ -229,14 +229,16 @@ public final class LocalWriter {
         if (!write.update().keepsContent()) {
             return createContent(write.key(), write.update());
         }
+        if (write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits()) {
+            // It loses only to a delete, and no content could show it.
+            throw new RequestException(Failures.ofNotFound(write.key()));
+        }
         if (base == null) {
             throw new RequestException(
                     ErrorCode.NOT_FOUND,
                     "the document before the lock holder's write is not retained: key=" + write.key());
         }
-        // An edit of only local attributes loses only to a delete, and no content could show it.
-        if ((write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits())
-                || checkCondition(write.key(), write.condition(), base.metadata()) != null) {
+        if (checkCondition(write.key(), write.condition(), base.metadata()) != null) {
             throw new RequestException(Failures.ofNotFound(write.key()));
         }
         return evaluateContent(write, base, cas);

@@ -97,6 +97,13 @@ final class DocumentLock {
         return queue.mayHoldDelete();
     }
 
+    /** Returns about the size of the contents that {@link #applyHolderWrite} would log. */
+    int estimateHolderWriteBytes(Request.Write write) {
+        var transformer = services.localWriter().getTransformer();
+        return transformer.estimateResultBytes(write)
+                + (queue.mayHoldEdit() ? transformer.estimateStoredBytes(key) : 0);
+    }
+
     /** Answers once the present lock has ended and its queue has drained, or after a timeout. */
     void holdMismatch(Consumer<Response> callback, Response.Failure mismatch) {
         heldMismatches.holdReply(callback, mismatch);

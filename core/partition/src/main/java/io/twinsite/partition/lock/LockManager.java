@@ -76,6 +76,12 @@ public final class LockManager {
         };
     }
 
+    /** Returns about the size of the contents that a holder's write or unlock would log. */
+    public int estimateReleaseBytes(Request request) {
+        var lock = locks.get(request.key());
+        return lock != null && request instanceof Request.Write write ? lock.estimateHolderWriteBytes(write) : 0;
+    }
+
     /** Returns whether {@link #submitWrite} would now read a record. */
     public boolean needsRead(Request.Write write) {
         return isBlocked(write.key()) || services.localWriter().needsRead(write);

@@ -99,7 +99,8 @@ final class WriteQueue {
             return refusal;
         }
         appendWrite(write, value, rewriteBytes);
-        if (request.update().keepsContent()) {
+        if (request.update().keepsContent()
+                && !(request.update() instanceof Update.Edit edit && edit.needsOnlyMetadata())) {
             editEndPosition = lockRecord.tailPosition;
         }
         if (callback != null) {

@@ -20,8 +20,8 @@ public final class ResourceLimits {
     /** A loser of a few bytes may copy a winner of 20 MiB, which no limit on requests or frames accounts for. */
     private static final long MAX_PENDING_WINNER_BYTES = 8 << 20;
 
-    /** A holder's write of up to this size is never refused: each needs a lock, and locks are. */
-    private static final int MAX_UNLIMITED_RELEASE_BYTES = 64 << 10;
+    /** A holder's write of up to this size has a higher limit, which large ones cannot use up. */
+    private static final int MAX_SMALL_RELEASE_BYTES = 64 << 10;
 
     private final StoreSettings settings;
     private final ShardStorage storage;
@@ -118,8 +118,10 @@ public final class ResourceLimits {
 
     /** Checks a holder's write or unlock that logs about {@code sizeBytes}. Other requests cannot use up its limit. */
     public @Nullable Failure checkRelease(int sizeBytes) {
-        boolean hasCapacity = pendingBytes < 2 * settings.maxPendingBytes() && !storage.isUnderPressure();
-        return sizeBytes <= MAX_UNLIMITED_RELEASE_BYTES || hasCapacity ? null : checkWrite();
+        boolean hasCapacity = sizeBytes <= MAX_SMALL_RELEASE_BYTES
+                ? pendingBytes < 3 * settings.maxPendingBytes()
+                : pendingBytes + sizeBytes < 2 * settings.maxPendingBytes() && !storage.isUnderPressure();
+        return sizeBytes == 0 || hasCapacity ? null : checkWrite();
     }
 
     /** Checks a local write for a queue that holds {@code queuedWriteCount} others and drains in {@code queueNanos}. */

@@ -9,6 +9,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.shard.DrainBudget;
 import io.twinsite.partition.state.Effect;
@@ -90,6 +91,21 @@ class RewriteCostTest {
         // Each read allocates a copy of the body.
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200L * LARGE_BODY.length());
         assertThat(east.getMetadata(KEY).localAttributes().findJson("_seen")).isEqualTo("1999");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scan", "_seen"})
+    void chargesHoldersWriteForContentThatItRetains(String attributeName) {
+        east.putDocument(KEY, LARGE_BODY);
+        long token = east.lockDocument(KEY);
+        queueEdits(attributeName, 1);
+        var resourceLimits = east.getContext().getResourceLimits();
+        long usedBytes = 2 * TestSite.SETTINGS.maxPendingBytes();
+        resourceLimits.addPendingBytes(usedBytes);
+
+        east.submitRequest(createPut(KEY, "scan", Condition.ofCas(token)));
+
+        assertThat(resourceLimits.getPendingBytes() - usedBytes).isLessThan(LARGE_BODY.length());
     }
 
     @Test

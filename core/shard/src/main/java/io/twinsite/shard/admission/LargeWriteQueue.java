@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -53,6 +54,7 @@ final class LargeWriteQueue {
 
     private final Host host;
     private final int shardCount;
+    private final IntSupplier waitingLimit;
     private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
     private final Map<Key, Integer> waitingCountsByKey = new HashMap<>();
     private int waitingBytes;
@@ -65,12 +67,22 @@ final class LargeWriteQueue {
 
     /** The pauses grow with {@code shardCount}, because all shards of a node share its write-ahead log. */
     LargeWriteQueue(Host host, int shardCount) {
+        this(host, shardCount, () -> MAX_WAITING_BYTES);
+    }
+
+    /** {@code waitingLimit} returns how many bytes may now wait in this queue. */
+    LargeWriteQueue(Host host, int shardCount, IntSupplier waitingLimit) {
+        this.waitingLimit = waitingLimit;
         this.shardCount = shardCount;
         this.host = host;
     }
 
-    static LargeWriteQueue createWithoutPauses(Host host) {
-        return new LargeWriteQueue(host, 0);
+    static LargeWriteQueue createWithoutPauses(Host host, IntSupplier waitingLimit) {
+        return new LargeWriteQueue(host, 0, waitingLimit);
+    }
+
+    int getWaitingBytes() {
+        return waitingBytes;
     }
 
     boolean hasWaitingRequest(Key key) {
@@ -112,9 +124,9 @@ final class LargeWriteQueue {
     }
 
     private void enqueueRequest(WaitingRequest waiting) {
-        if (waitingBytes + waiting.sizeBytes() > MAX_WAITING_BYTES) {
+        if (waitingBytes + waiting.sizeBytes() > waitingLimit.getAsInt()) {
             String message = "too many large writes are waiting: waiting_bytes=%d, limit=%d"
-                    .formatted(waitingBytes, MAX_WAITING_BYTES);
+                    .formatted(waitingBytes, waitingLimit.getAsInt());
             waiting.callback().accept(new Response.Failure(ErrorCode.OVERLOADED, message));
             return;
         }

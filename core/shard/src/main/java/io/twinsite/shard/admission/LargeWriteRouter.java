@@ -15,6 +15,9 @@ final class LargeWriteRouter {
     /** Each scan holds a body. A further holder's patch is parsed in one step instead. */
     private static final int MAX_HOLDER_SCAN_COUNT = 4;
 
+    /** The queues share one limit, but other keys' writes leave this much to those of a locked document. */
+    private static final int MIN_BLOCKED_KEY_BYTES = 24 << 20;
+
     /** The shard and its locks. */
     interface Host extends LargeWriteQueue.Host {
         /** Returns whether {@code request} carries the token of its document's lock. */
@@ -35,8 +38,8 @@ final class LargeWriteRouter {
 
     LargeWriteRouter(Host host, int shardCount) {
         this.host = host;
-        this.pacedQueue = new LargeWriteQueue(host, shardCount);
-        this.blockedKeyQueue = LargeWriteQueue.createWithoutPauses(host);
+        this.pacedQueue = new LargeWriteQueue(host, shardCount, this::getPacedLimit);
+        this.blockedKeyQueue = LargeWriteQueue.createWithoutPauses(host, this::getBlockedKeyLimit);
     }
 
     void submitRequest(Request request, Consumer<Response> callback) {
@@ -57,6 +60,14 @@ final class LargeWriteRouter {
         }
     }
 
+    private int getPacedLimit() {
+        return LargeWriteQueue.MAX_WAITING_BYTES - blockedKeyQueue.getWaitingBytes();
+    }
+
+    private int getBlockedKeyLimit() {
+        return Math.max(MIN_BLOCKED_KEY_BYTES, LargeWriteQueue.MAX_WAITING_BYTES - pacedQueue.getWaitingBytes());
+    }
+
     // The key's earlier writes join the lock's queue first, so that they lose to the holder instead of overwriting it.
     private void submitRelease(Request request, Consumer<Response> callback) {
         pacedQueue.flushKey(request.key());
@@ -65,7 +76,7 @@ final class LargeWriteRouter {
             host.submitRequest(request, callback);
             return;
         }
-        var holderQueue = LargeWriteQueue.createWithoutPauses(host);
+        var holderQueue = LargeWriteQueue.createWithoutPauses(host, () -> 2 * MIN_BLOCKED_KEY_BYTES);
         holderQueue.submitRequest(request, callback);
         holderQueues.put(request.key(), holderQueue);
     }
