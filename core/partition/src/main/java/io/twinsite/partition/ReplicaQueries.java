@@ -18,6 +18,7 @@ import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.conflict.ConflictFeedReader;
 import io.twinsite.partition.conflict.ConflictReader;
+import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.feed.FeedId;
 import io.twinsite.partition.lock.LockRecord;
 import io.twinsite.partition.state.AppliedState;
@@ -58,8 +59,14 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     @Override
-    public ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit) {
-        return new ConflictFeedReader(state, getFeedId()).readPage(cursor, clampLimit(limit));
+    public ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit, boolean mayBeStale) {
+        FeedId feedId = createFeedId(state.getConflictEpochs());
+        if (mayBeStale
+                && cursor != null
+                && feedId.mayBeFromLaterEpoch(cursor, header.getValue(HeaderField.CONFLICTS_LOST))) {
+            return new ConflictFeedPage(List.of(), cursor, false);
+        }
+        return new ConflictFeedReader(state, feedId).readPage(cursor, clampLimit(limit));
     }
 
     @Override
@@ -89,8 +96,12 @@ final class ReplicaQueries implements PartitionQueries {
 
     @Override
     public ChangeCursor getEndCursor() {
-        return ChangeCursor.ofSequence(header.getValue(HeaderField.CHANGE_SEQUENCE))
-                .withStreamId(getFeedId().getValue());
+        return stampCursor(ChangeCursor.ofSequence(header.getValue(HeaderField.CHANGE_SEQUENCE)));
+    }
+
+    @Override
+    public ChangeCursor stampCursor(ChangeCursor cursor) {
+        return getFeedId().stampCursor(cursor);
     }
 
     @Override
@@ -99,7 +110,10 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     @Override
-    public ChangePage readChanges(ChangeCursor cursor, int limit) {
+    public ChangePage readChanges(ChangeCursor cursor, int limit, boolean mayBeStale) {
+        if (mayBeStale && getFeedId().mayBeFromLaterEpoch(cursor, header.getValue(HeaderField.CHANGE_SEQUENCE))) {
+            return new ChangePage(List.of(), cursor, false);
+        }
         return state.getChangeFeed().readChanges(cursor, clampLimit(limit), getFeedId());
     }
 
@@ -162,7 +176,11 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     private FeedId getFeedId() {
-        return new FeedId(header.getValue(HeaderField.OUTBOUND_STREAM_ID), historyId.getAsLong());
+        return createFeedId(state.getChangeEpochs());
+    }
+
+    private FeedId createFeedId(FeedEpochs epochs) {
+        return new FeedId(header.getValue(HeaderField.OUTBOUND_STREAM_ID), historyId.getAsLong(), epochs);
     }
 
     private static int clampLimit(int limit) {

@@ -318,6 +318,7 @@ final class RaftGroup implements ReplicatedLog {
     private void startEpoch(Membership membership) {
         forcedMembership = null;
         Bootstrap.startEpoch(replica, membership);
+        markHistoryUnconfirmed();
         completeBootstrap();
     }
 

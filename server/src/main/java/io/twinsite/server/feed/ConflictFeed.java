@@ -134,8 +134,8 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
     private static Pages readLocally(LocalReplicas replicas, FeedQuery query) {
         Map<Integer, Page> pages = replicas.queryLeaders(
                 query.selectReadablePartitions(replicas),
-                (partition, queries) -> omitLargeContents(
-                        queries.readConflictFeed(query.cursors().get(partition), query.limit())));
+                (partition, queries) -> omitLargeContents(queries.readConflictFeed(
+                        query.cursors().get(partition), query.limit(), query.allowsStaleRead())));
         return new Pages(List.copyOf(pages.keySet()), query.selectAdvancedPages(pages));
     }
 

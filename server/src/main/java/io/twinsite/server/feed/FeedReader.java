@@ -61,7 +61,8 @@ final class FeedReader {
                 replicas.queryLeaders(query.selectReadablePartitions(replicas), (partition, queries) -> {
                     sequenceViews.setRelease(partition, queries.getChangeSequenceView());
                     ChangeCursor cursor = query.cursors().get(partition);
-                    return queries.readChanges(cursor == null ? queries.getEndCursor() : cursor, query.limit());
+                    return queries.readChanges(
+                            cursor == null ? queries.getEndCursor() : cursor, query.limit(), query.allowsStaleRead());
                 });
         return new Result(List.copyOf(pages.keySet()), query.selectAdvancedPages(pages));
     }

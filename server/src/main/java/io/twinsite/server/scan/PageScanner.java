@@ -57,7 +57,7 @@ final class PageScanner {
     /** {@code page} is null if the cursor has expired. */
     record Result(byte @Nullable [] page) {}
 
-    private record Step(ScanPage page, ChangeCursor endCursor, boolean hasLostHistory) {}
+    private record Step(ScanPage page, boolean isExpired, boolean hasLostHistory) {}
 
     PageScanner(LocalReplicas replicas, DocumentGateway gateway, String cursorPrefix, Query query) {
         this.replicas = replicas;
@@ -75,16 +75,19 @@ final class PageScanner {
             return new Result(null);
         }
         ChangeCursor endCursor = replicas.queryLeader(query.partition(), PartitionQueries::getEndCursor);
-        long streamId = isFirstScan ? endCursor.streamId() : cursor.streamId();
         long startSequence = cursor.isScanning() ? cursor.scanEndSequence() : endCursor.sequence();
-        if (streamId != endCursor.streamId() || Math.max(startSequence, cursor.sequence()) > endCursor.sequence()) {
+        // Stamping precedes the validation, so that a recovery between the two cannot renew an expired cursor.
+        ChangeCursor startCursor =
+                cursor.isScanning() ? stampCursor(ChangeCursor.ofSequence(startSequence)) : endCursor;
+        if (!(isFirstScan || cursor.equals(stampCursor(cursor)))
+                || Math.max(startSequence, cursor.sequence()) > endCursor.sequence()) {
             return new Result(null);
         }
         long position = cursor.isScanning() ? HexFormat.fromHexDigitsToLong(cursor.scanPosition()) : ScanOrder.START;
         var deadline = Deadline.fromNow(MAX_PAGE_DURATION);
         do {
-            Step step = readStep(position);
-            if (step.endCursor().streamId() != streamId) {
+            Step step = readStep(position, startCursor);
+            if (step.isExpired()) {
                 return new Result(null);
             }
             if (startSequence == 0) {
@@ -108,17 +111,21 @@ final class PageScanner {
                         digest,
                         startSequence,
                         position,
-                        cursorPrefix + nextCursor.withStreamId(streamId))
+                        cursorPrefix + nextCursor.withStreamId(startCursor.streamId()))
                 .toBytes());
     }
 
-    private Step readStep(long position) {
+    private ChangeCursor stampCursor(ChangeCursor cursor) {
+        return replicas.queryLeader(query.partition(), queries -> queries.stampCursor(cursor));
+    }
+
+    private Step readStep(long position, ChangeCursor startCursor) {
         int limit = Math.min(DOCUMENTS_PER_STEP, query.limit());
         Step step = replicas.scanLeader(
                 query.partition(),
                 queries -> new Step(
                         queries.scanDocuments(position, limit, this::isSelected),
-                        queries.getEndCursor(),
+                        !startCursor.equals(queries.stampCursor(startCursor)),
                         queries.getStatus().recoveryState().hasLostHistory()));
         if (step.hasLostHistory()) {
             throw new ApiException(

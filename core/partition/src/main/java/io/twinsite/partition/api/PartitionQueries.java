@@ -22,7 +22,12 @@ public interface PartitionQueries {
     ConflictPage listConflicts(ConflictFilter filter, byte @Nullable [] cursor, int limit);
 
     /** Returns the conflict records after {@code cursor} in commit order. A null cursor stands for the current end. */
-    ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit);
+    default ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit) {
+        return readConflictFeed(cursor, limit, /* mayBeStale= */ true);
+    }
+
+    /** See {@link #readChanges(ChangeCursor, int, boolean)}. */
+    ConflictFeedPage readConflictFeed(@Nullable ChangeCursor cursor, int limit, boolean mayBeStale);
 
     @Nullable
     ConflictRecord findConflict(Key key, Version loserVersion);
@@ -46,6 +51,9 @@ public interface PartitionQueries {
     /** Returns the cursor after the latest change, from which there is nothing to read. */
     ChangeCursor getEndCursor();
 
+    /** Returns the change cursor that this history issues for the position of {@code cursor}. Any other has expired. */
+    ChangeCursor stampCursor(ChangeCursor cursor);
+
     /**
      * Returns a view of the latest change's sequence that any thread may read. It stops advancing if the replica is
      * removed or reopened.
@@ -53,7 +61,12 @@ public interface PartitionQueries {
     LongSupplier getChangeSequenceView();
 
     /** Returns the changes after {@code cursor}, or the current documents that changed if those are not retained. */
-    ChangePage readChanges(ChangeCursor cursor, int limit);
+    default ChangePage readChanges(ChangeCursor cursor, int limit) {
+        return readChanges(cursor, limit, /* mayBeStale= */ true);
+    }
+
+    /** A cursor beyond the feed's end has expired, unless this replica {@code mayBeStale}: it then gets an empty page. */
+    ChangePage readChanges(ChangeCursor cursor, int limit, boolean mayBeStale);
 
     LockStatus getLockStatus(Key key);
 

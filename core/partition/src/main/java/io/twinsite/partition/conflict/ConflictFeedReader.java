@@ -28,7 +28,9 @@ public record ConflictFeedReader(AppliedState state, FeedId feedId) {
     }
 
     private List<Item> readItems(ChangeCursor cursor, long lastSequence, int limit) {
-        if (cursor.equals(ChangeCursor.START) ? feedId.isStreamReplaced() : cursor.streamId() != feedId.getValue()) {
+        if (cursor.equals(ChangeCursor.START)
+                ? feedId.isStreamReplaced()
+                : !cursor.equals(feedId.stampCursor(cursor))) {
             return List.of(createGap(Gap.RECOVERY, 0));
         }
         // A cursor is ahead on a deposed leader, and on a restored site until its handshake replaces the stream ID.
@@ -77,6 +79,6 @@ public record ConflictFeedReader(AppliedState state, FeedId feedId) {
     }
 
     private ChangeCursor createCursor(long sequence) {
-        return ChangeCursor.ofSequence(sequence).withStreamId(feedId.getValue());
+        return feedId.stampCursor(ChangeCursor.ofSequence(sequence));
     }
 }

@@ -27,6 +27,7 @@ public final class DocumentWriter {
 
     private final LeaderState state;
     private final BooleanSupplier mayHaveLostCasValues;
+    private final RestoreGap restoreGap;
 
     /** Reading user attributes reads the body too, which consecutive imports of one document must not repeat. */
     private @Nullable AttributeSize lastAttributeSize;
@@ -37,6 +38,7 @@ public final class DocumentWriter {
     public DocumentWriter(LeaderState state, BooleanSupplier mayHaveLostCasValues) {
         this.state = state;
         this.mayHaveLostCasValues = mayHaveLostCasValues;
+        this.restoreGap = new RestoreGap(state);
     }
 
     /** Returns the newest metadata. An absent key reads as deleted, with {@link Version#NONE} and CAS 0. */
@@ -53,7 +55,7 @@ public final class DocumentWriter {
         var metadata = state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
                 ? state.findCachedMetadata(key)
                 : null;
-        return metadata == null || metadata.deleted() ? null : metadata;
+        return metadata == null || metadata.deleted() || restoreGap.needsChangeSequence(metadata) ? null : metadata;
     }
 
     /** Requires that the newest metadata of {@code key} inherits its attributes. */
@@ -96,7 +98,8 @@ public final class DocumentWriter {
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
     public long getTimestampFloor(DocumentMetadata current) {
         long timestamp = current.version().timestamp();
-        return timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp;
+        return restoreGap.raiseTimestampFloor(
+                current, timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp);
     }
 
     long getNextCas(DocumentMetadata current, long timestamp) {
@@ -107,7 +110,8 @@ public final class DocumentWriter {
             long boundNanos = context.getSettings().clockSkewBound().toNanos();
             floor = Math.max(floor, HybridClock.getNextTimestamp(timestamp, context.getWallNanos()) + boundNanos);
         }
-        return Math.max(timestamp, Math.max(current.cas(), floor) + 1);
+        floor = Math.max(current.cas(), floor);
+        return timestamp > floor ? timestamp : restoreGap.raiseCasFloor(current, floor) + 1;
     }
 
     /** Gives a live document a new CAS, as an import that changes no attribute would. */

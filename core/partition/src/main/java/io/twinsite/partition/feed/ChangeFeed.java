@@ -4,7 +4,6 @@ import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
-import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
@@ -91,18 +90,14 @@ public final class ChangeFeed {
             return new ChangePage(List.of(), cursor, false);
         }
         var page = readPage(cursor, limit);
-        long streamId = feedId.getValue();
-        if (streamId == StreamOffer.INITIAL_STREAM_ID) {
-            return page;
-        }
         return new ChangePage(
                 page.changes().stream()
-                        .map(change -> change.withCursor(change.cursor().withStreamId(streamId)))
+                        .map(change -> change.withCursor(feedId.stampCursor(change.cursor())))
                         .toList(),
-                page.nextCursor().withStreamId(streamId),
+                feedId.stampCursor(page.nextCursor()),
                 page.hasMore(),
                 page.omitsDeletes(),
-                cursor.streamId() != streamId && (cursor.sequence() > 0 || cursor.isScanning()),
+                !cursor.equals(feedId.stampCursor(cursor)) && (cursor.sequence() > 0 || cursor.isScanning()),
                 page.lostRecords());
     }
 

@@ -1,6 +1,7 @@
 package io.twinsite.partition.feed;
 
 import io.twinsite.model.StreamOffer;
+import io.twinsite.partition.api.ChangeCursor;
 
 /**
  * Identifies the history in which a partition's feeds have issued their sequences. The stream ID alone repeats after both
@@ -8,16 +9,23 @@ import io.twinsite.model.StreamOffer;
  *
  * @param historyId 0 for a history that a release before 0.2.0 started, whose cursors hold the plain stream ID
  */
-public record FeedId(long streamId, long historyId) {
+public record FeedId(long streamId, long historyId, FeedEpochs epochs) {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     // A cursor's ID has 60 bits. A replaced stream's generation needs only the 12 below its history's tag.
     private static final int TAG_SHIFT = 44;
     private static final long TAG_MASK = 0xFFFFL << TAG_SHIFT;
 
-    /** Returns the value that cursors carry. */
-    public long getValue() {
-        return streamId ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0);
+    /** Returns {@code cursor} with the ID that this history gives to its position. */
+    public ChangeCursor stampCursor(ChangeCursor cursor) {
+        long epochId = epochs.getEpochId(Math.max(cursor.sequence(), cursor.scanEndSequence()));
+        return cursor.withStreamId(streamId ^ epochId ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0));
+    }
+
+    /** Returns whether a later leader may have issued {@code cursor}, in an epoch that starts from {@code lastSequence} on. */
+    public boolean mayBeFromLaterEpoch(ChangeCursor cursor, long lastSequence) {
+        return Math.max(cursor.sequence(), cursor.scanEndSequence()) > lastSequence
+                && (cursor.streamId() ^ stampCursor(cursor).streamId()) < FeedEpochs.ID_LIMIT;
     }
 
     public boolean isStreamReplaced() {

@@ -42,8 +42,9 @@ public final class DocumentMerger {
         }
         raiseVerdictFloor(entry);
         if (wasPurged(entry, current)) {
-            if (!merge.hasRecoveryState(RecoveryState.ASSISTING)) {
-                // The entry predates an earlier recovery of this side, which may have lost it instead of deleting it.
+            if (!merge.hasRecoveryState(RecoveryState.ASSISTING)
+                    && state.getValue(HeaderField.HISTORY_LOSS_MILLIS) != 0) {
+                // The entry predates a recovery of this side, which may have lost it instead of deleting it.
                 displacedVersions.sendBack(entry);
             }
             state.appendMutation(Mutation.Kind.PURGE, entry.key(), entry.version(), entry.vector(), Content.EMPTY);
@@ -53,7 +54,9 @@ public final class DocumentMerger {
                 Math.max(current.vector().east(), entry.vector().east()),
                 Math.max(current.vector().west(), entry.vector().west()));
         if (entry.version().isNewerThan(current.version()) || isReissuedVersion(entry, current)) {
-            if (merge.isPeerStreamReplaced() && entry.version().isNewerThan(current.version())) {
+            if (merge.isPeerStreamReplaced()
+                    && entry.version().isNewerThan(current.version())
+                    && !isOwnSuccessor(entry, current)) {
                 displacedVersions.sendIfUnseen(entry, current);
             }
             versionWriter.storeVersion(entry, current, vector);
@@ -103,8 +106,10 @@ public final class DocumentMerger {
      * before this side's scan begins, and so before the peer's scan, whose entry for the key then removes it there.
      */
     public boolean mayRevivePurgedDocument(Mutation write, DocumentMetadata current) {
-        return wasPurged(write, current)
-                && (merge.getSendStep() == MergeStep.WAITING || merge.getSendStep() == MergeStep.DRAINING);
+        boolean precedesPeerScan = merge.isIntactSide()
+                ? merge.getSendStep() == MergeStep.WAITING || merge.getSendStep() == MergeStep.DRAINING
+                : merge.getReceiveStep() == MergeStep.WAITING;
+        return precedesPeerScan && wasPurged(write, current);
     }
 
     /** Returns whether {@code entry} holds exactly the document's present version and content. */
@@ -126,10 +131,20 @@ public final class DocumentMerger {
     }
 
     // A side that did not go backward has seen every version that the other holds, so only a purge explains an absence.
+    // One that did has seen those up to the purge floor that it had then, but defers to a peer that is intact.
     private boolean wasPurged(Mutation entry, DocumentMetadata current) {
-        return merge.isIntactSide()
+        var floor = merge.isIntactSide() ? HeaderField.PURGE_FLOOR : HeaderField.RETAINED_PURGE_FLOOR;
+        return (merge.isIntactSide() || merge.isPeerStreamReplaced())
                 && current.version().equals(Version.NONE)
-                && entry.version().timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
+                && entry.version().timestamp() <= state.getValue(floor);
+    }
+
+    // A write that this site has forgotten followed its earlier ones that the restored history retains.
+    private boolean isOwnSuccessor(Mutation entry, DocumentMetadata current) {
+        var site = state.getContext().getSite();
+        return entry.version().site() == site
+                && current.version().site() == site
+                && current.version().timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
     }
 
     // A site that forgot a write can give its version to another. The other site keeps the first, and logs the second.

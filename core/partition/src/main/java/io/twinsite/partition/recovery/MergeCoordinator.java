@@ -76,6 +76,11 @@ public final class MergeCoordinator {
     /** Makes the partition a copy of the other site's. Returns false, and does nothing, during another kind of merge. */
     public boolean startRebuild() {
         if (!merge.isMerging()) {
+            if (!identity.isTargetVerified()) {
+                // The new stream ID would hide a loss that the handshake has yet to detect.
+                setVersion2Value(
+                        HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
+            }
             requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.REBUILDING, FirstHandshake.isAwaited(state));
         }
         return merge.isRebuilding();
@@ -164,6 +169,7 @@ public final class MergeCoordinator {
         setVersion2Value(
                 HeaderField.RETAINED_TIMESTAMP,
                 Math.min(earlierTimestamp, identity.computeRetainedTimestamp(knownStreamId)));
+        retainPurgeFloor(recoveryState);
         if (merge.isPeerStreamReplaced()) {
             merge.markPeerStreamReplaced(false);
         }
@@ -173,6 +179,17 @@ public final class MergeCoordinator {
         merge.setRecoveryState(recoveryState);
         resetSteps();
         scheduleRequest();
+    }
+
+    // A purge follows both sites' writes up to its tombstone, so the history up to a purge has seen them all.
+    private void retainPurgeFloor(RecoveryState recoveryState) {
+        if (!merge.isIncomplete() && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            // A side that is being rebuilt may lack documents for any reason.
+            long floor = recoveryState == RecoveryState.REBUILDING ? 0 : state.getValue(HeaderField.PURGE_FLOOR);
+            // A higher floor comes from a purge after the loss, or from a tombstone that is dated in the future.
+            boolean precedesLoss = floor <= identity.computeRetainedTimestamp(StreamOffer.INITIAL_STREAM_ID);
+            state.setValue(HeaderField.RETAINED_PURGE_FLOOR, precedesLoss ? floor : 0);
+        }
     }
 
     // The lost history may have held writes and conflict records, which the merged vectors would report as applied.

@@ -40,6 +40,11 @@ public final class ReplacedStreams {
         return value != null && ByteBuffer.wrap(value).getLong() >= sequence;
     }
 
+    /** Returns whether this side is known to have missed mutations of {@code streamId} up to {@code sequence}. */
+    public boolean hasMissedSequence(long streamId, long sequence) {
+        return !hasReceivedSequence(streamId, sequence) && hasReceivedSequence(streamId, 0);
+    }
+
     private static byte[] encodeLong(long value) {
         return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
     }

@@ -5,6 +5,7 @@ import static io.twinsite.model.StreamOffer.getGeneration;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
@@ -32,12 +33,19 @@ public final class StreamIdentity {
     public StreamIdentity(LeaderState state) {
         this.state = state;
         this.branchId = createIdAfter(state.getValue(HeaderField.BRANCH_ID));
+        if (state.getLog().isHistoryUnconfirmed()
+                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            state.setValue(
+                    HeaderField.FEED_EPOCH_ID, state.getContext().getRandom().nextLong(1, FeedEpochs.ID_LIMIT));
+        }
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
             // A queued write is applied with its arrival time, so with a queue the previous, lower value stays.
             if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
                     && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-                state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, state.getValue(HeaderField.HYBRID_CLOCK));
+                state.setValueLazily(
+                        HeaderField.BRANCH_END_TIMESTAMP,
+                        state.getCommitted().getHeader().getValue(HeaderField.HYBRID_CLOCK));
             }
         }
     }

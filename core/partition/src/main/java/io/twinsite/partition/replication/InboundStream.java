@@ -269,6 +269,10 @@ public final class InboundStream {
             if (!replacedStreams.hasReceivedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {
                 mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
             }
+            if (replacedStreams.hasMissedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {
+                // This side may have purged tombstones since the mutations that it missed.
+                state.setValue(HeaderField.RETAINED_PURGE_FLOOR, 0);
+            }
         }
         if (isReplacement) {
             mergeCoordinator.onPeerStreamReplaced();

@@ -8,6 +8,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.feed.ChangeFeed;
+import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.storage.CorruptionException;
@@ -26,6 +27,8 @@ public final class AppliedState {
     private final BodyDecoder bodyDecoder;
     private final PartitionHeader header = new PartitionHeader();
     private final AppliedFragments fragments;
+    private final FeedEpochs changeEpochs = new FeedEpochs();
+    private final FeedEpochs conflictEpochs = new FeedEpochs();
     private final ReplicaClock clock;
 
     /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
@@ -63,11 +66,11 @@ public final class AppliedState {
         unstoredDocument = null;
         byte[] encodedHeader = storage.getHeader();
         header.copyFrom(new PartitionHeader());
-        long removedSequence = 0;
-        if (encodedHeader.length > 0) {
-            var reader = EntryCodec.readHeader(encodedHeader, header);
-            removedSequence = reader.hasRemaining() ? reader.readVarLong() : estimateRemovedSequence();
-        }
+        var reader =
+                encodedHeader.length > 0 ? EntryCodec.readHeader(encodedHeader, header) : new ByteReader(encodedHeader);
+        long removedSequence = reader.hasRemaining() ? reader.readVarLong() : estimateRemovedSequence();
+        changeEpochs.readFrom(reader);
+        conflictEpochs.readFrom(reader);
         changeFeed.resetSequences(header.getValue(HeaderField.CHANGE_SEQUENCE), removedSequence);
         clock.resetReading(Long.MAX_VALUE);
     }
@@ -75,6 +78,9 @@ public final class AppliedState {
     /** Applies a committed entry. The leader that encoded {@code payload} passes its {@code effects} to skip decoding. */
     public void applyEntry(long index, byte[] payload, @Nullable List<Effect> effects) {
         long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
+        long oldEpochId = header.getValue(HeaderField.FEED_EPOCH_ID);
+        long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
+        long oldConflictSequence = header.getValue(HeaderField.CONFLICTS_LOST);
         var reader = EntryCodec.readHeader(payload, header);
         try {
             applyEffects(reader, effects);
@@ -85,6 +91,11 @@ public final class AppliedState {
             // The damaged replica still reports and flushes its header, which must match its applied index.
             EntryCodec.revertHeader(payload, header);
             throw damage;
+        }
+        long epochId = header.getValue(HeaderField.FEED_EPOCH_ID);
+        if (epochId != oldEpochId) {
+            changeEpochs.addEpoch(oldChangeSequence, epochId);
+            conflictEpochs.addEpoch(oldConflictSequence, epochId);
         }
         clock.applyReading(index);
         storage.markApplied(index);
@@ -130,6 +141,14 @@ public final class AppliedState {
         return changeFeed;
     }
 
+    public FeedEpochs getChangeEpochs() {
+        return changeEpochs;
+    }
+
+    public FeedEpochs getConflictEpochs() {
+        return conflictEpochs;
+    }
+
     // The stored header is the entry that would produce it from an empty partition, then the feed's removed sequence.
     // Release 0.1.0 ignores that suffix and drops it, so a header that has one accounts for every removal.
     private byte[] encodeHeader() {
@@ -137,6 +156,10 @@ public final class AppliedState {
         EntryCodec.writeEntry(
                 context.getClusterVersion().getActiveVersion(), new PartitionHeader(), header, List.of(), writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
+        if (header.getValue(HeaderField.FEED_EPOCH_ID) != 0) {
+            changeEpochs.writeTo(writer);
+            conflictEpochs.writeTo(writer);
+        }
         return writer.toByteArray();
     }
 

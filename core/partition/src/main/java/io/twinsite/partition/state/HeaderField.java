@@ -146,7 +146,13 @@ public sealed interface HeaderField {
     /** The sequence of the first conflict record that was added under cluster version 2, or 0. */
     Sequence FIRST_INDEXED_CONFLICT = new Sequence(49);
 
-    int FIELD_COUNT = 50;
+    /** During a merge after this side went backward, the part of {@link #PURGE_FLOOR} that precedes the loss, or 0. */
+    Timestamp RETAINED_PURGE_FLOOR = new Timestamp(50);
+
+    /** The ID of the latest feed epoch, or 0 if there is none. From cluster version 3, like the previous field. */
+    Identifier FEED_EPOCH_ID = new Identifier(51);
+
+    int FIELD_COUNT = 52;
 
     int index();
 

@@ -52,7 +52,7 @@ class ConflictFeedTest {
     void restartsCursorOfReplacedStream() {
         addConflicts("a");
 
-        cursor = ChangeCursor.ofSequence(5).withStreamId(99);
+        cursor = ChangeCursor.ofSequence(5).withStreamId(1L << Integer.SIZE);
 
         assertThat(readFeed()).containsExactly("RECOVERY", "a");
     }

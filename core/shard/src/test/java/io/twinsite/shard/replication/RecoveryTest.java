@@ -64,6 +64,8 @@ class RecoveryTest {
         IntStream.range(0, forgottenWriteCount).forEach(_ -> writeAndConverge(east, "pallet", "forgotten"));
 
         restoreWithLinkStalled(backup);
+        // This host's next leadership adds no random gap, like a leader of release 0.2.0.
+        east.failOver();
         writeAndConverge(east, "pallet", "new");
 
         assertThat(east.readDocuments().get("pallet").body()).isEqualTo("forgotten");

@@ -232,7 +232,7 @@ class RestoredSiteTest {
         pair.waitUntilConverged();
 
         assertThat(intact.readDocuments()).isEmpty();
-        assertThat(pair.describeConflicts()).containsExactly("RECOVERY old");
+        assertThat(pair.describeConflicts()).isEmpty();
     }
 
     @ParameterizedTest

@@ -1,0 +1,95 @@
+package io.twinsite.shard.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.replicator.api.ReplicatorSettings;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site is restored, and the other site has had a recovery of its own. */
+class RepeatedRecoveryTest {
+    private final PartitionPair pair = new PartitionPair(1, PartitionPair.STORE_SETTINGS, ReplicatorSettings.DEFAULTS);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsPurgedDocumentDeletedIfBothSitesRecoverAtOnce(boolean isWrittenAtRestoredSite) {
+        writeDocument(isWrittenAtRestoredSite ? pair.west : pair.east, "old");
+        var backup = pair.west.createBackup();
+        deleteAndPurgeDocument();
+
+        pair.west.restoreBackup(backup);
+        pair.east.forceRecovery();
+        pair.waitUntilConverged();
+
+        assertThat(pair.east.readDocuments()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsDocumentThatFollowsLastPurgeOfRestoredSiteIfBothSitesRecoverAtOnce(boolean isWrittenAtRestoredSite) {
+        writeDocument(pair.east, "old");
+        deleteAndPurgeDocument();
+        var backup = pair.west.createBackup();
+        writeDocument(isWrittenAtRestoredSite ? pair.west : pair.east, "new");
+        pair.east.writeDocument("other", null);
+        pair.advanceTime(Duration.ofSeconds(5));
+
+        pair.west.restoreBackup(backup);
+        pair.east.forceRecovery();
+        pair.waitUntilConverged();
+
+        assertThat(pair.east.readDocuments()).containsOnlyKeys("pallet");
+    }
+
+    @Test
+    void keepsPurgedDocumentDeletedIfBackupPredatesWipesOfBothSites() {
+        for (int index = 0; index < 50; index++) {
+            writeDocument(pair.west, "old");
+        }
+        var backup = pair.west.createBackup();
+        for (PartitionHost host : List.of(pair.west, pair.east)) {
+            host.wipeDisks();
+            pair.waitUntilConverged();
+        }
+        deleteAndPurgeDocument();
+
+        pair.west.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.east.readDocuments()).isEmpty();
+    }
+
+    @Test
+    void recordsNoCausalOverwriteIfBackupPredatesRebuildOfOtherSite() {
+        writeDocument(pair.east, "first");
+        var backup = pair.east.createBackup();
+        writeDocument(pair.east, "second");
+        pair.west.startRebuild();
+        pair.waitUntilConverged();
+
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+        assertThat(pair.describeConflicts()).isEmpty();
+
+        deleteAndPurgeDocument();
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+        assertThat(pair.describeConflicts()).isEmpty();
+        assertThat(pair.east.readDocuments()).isEmpty();
+    }
+
+    private void writeDocument(PartitionHost host, String body) {
+        host.writeDocument("pallet", body);
+        pair.waitUntilConverged();
+    }
+
+    private void deleteAndPurgeDocument() {
+        pair.east.writeDocument("pallet", null);
+        // The time that a restore lost looks like a clock step, and delays the purge.
+        pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
+        assertThat(pair.east.readDocuments()).isEmpty();
+    }
+}

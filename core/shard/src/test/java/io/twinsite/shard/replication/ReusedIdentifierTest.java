@@ -1,0 +1,147 @@
+package io.twinsite.shard.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.ConflictFeedPage;
+import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Feed sequences count upward, as do versions and CAS values in the future. A restored site repeats those counts. */
+class ReusedIdentifierTest {
+    private final PartitionPair pair = new PartitionPair(1, PartitionPair.STORE_SETTINGS, ReplicatorSettings.DEFAULTS);
+    private final PartitionHost restored = pair.east;
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void issuesNoForgottenVersionOrCasAgain(boolean isOwnClockAhead, boolean startsWithImport) {
+        writeFutureDocument(isOwnClockAhead);
+        var backup = restored.createBackup();
+        pair.setLinkStalled(true);
+        var versions = new ArrayList<Version>();
+        var casValues = new ArrayList<Long>();
+
+        for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+            if (startsWithImport) {
+                casValues.add(restored.importDocument("pallet"));
+            }
+            for (int writeCount = 0; writeCount < 3; writeCount++) {
+                restored.writeDocument("pallet", "new");
+                pair.advanceTime(Duration.ofMillis(200));
+                versions.add(restored.readDocuments().get("pallet").version());
+                casValues.add(restored.getCas("pallet"));
+                casValues.add(restored.importDocument("pallet"));
+            }
+            // Further gaps would keep a hot document in the future.
+            assertThat(versions.getLast().timestamp()
+                            - versions.get(versions.size() - 3).timestamp())
+                    .isLessThan(10);
+            restored.restoreBackup(backup);
+            pair.advanceTime(Duration.ofSeconds(2));
+        }
+
+        assertThat(versions).doesNotHaveDuplicates();
+        assertThat(casValues).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsForgottenVersionThatGapSkips(boolean isOwnClockAhead) {
+        writeFutureDocument(isOwnClockAhead);
+        var backup = restored.createBackup();
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void expiresOnlyChangeCursorsBeyondBackupAfterUndetectedRestore(int newWriteCount) {
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        ChangeCursor firstCursor = restored.getQueries().getEndCursor();
+        restored.restoreBackup(restored.createBackup());
+        pair.waitUntilConverged();
+        restored.importDocument("pallet");
+        ChangeCursor secondCursor =
+                restored.getQueries().readChanges(firstCursor, 10).nextCursor();
+        var backup = restored.createBackup();
+        restored.importDocument("pallet");
+        ChangeCursor forgottenCursor = restored.getQueries().getEndCursor();
+
+        restored.restoreBackup(backup);
+        IntStream.range(0, newWriteCount).forEach(index -> restored.writeDocument("new-" + index, "new"));
+        pair.waitUntilConverged();
+
+        assertThat(restored.getStreamId()).isEqualTo(StreamOffer.INITIAL_STREAM_ID);
+        assertThat(List.of(
+                        firstCursor,
+                        secondCursor,
+                        forgottenCursor,
+                        restored.getQueries().getEndCursor()))
+                .map(cursor ->
+                        restored.getQueries().readChanges(cursor, 10, false).historyReplaced())
+                .containsExactly(false, false, true, false);
+    }
+
+    @Test
+    void reportsGapToConflictCursorBeyondBackupWithoutLink() {
+        pair.waitUntilConverged();
+        var backup = restored.createBackup();
+        pair.setLinkStalled(true);
+        pair.west.writeDocument("pallet", "loser");
+        pair.advanceTime(Duration.ofSeconds(1));
+        restored.writeDocument("pallet", "winner");
+        pair.waitUntilConverged();
+        ChangeCursor forgottenCursor =
+                restored.getQueries().readConflictFeed(null, 10).nextCursor();
+
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        pair.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(restored.getQueries()
+                        .readConflictFeed(forgottenCursor, 10, false)
+                        .items())
+                .map(ConflictFeedPage.Item::gap)
+                .containsExactly(ConflictFeedPage.Gap.RECOVERY);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "CAS after the restore")
+    void keepsCasAboveImportIfRestoreForgetsNothingElse() {
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        var backup = restored.createBackup();
+        long forgottenCas = restored.importDocument("pallet");
+
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(restored.getCas("pallet")).as("CAS after the restore").isGreaterThanOrEqualTo(forgottenCas);
+    }
+
+    private void writeFutureDocument(boolean isOwnClockAhead) {
+        PartitionHost writer = isOwnClockAhead ? restored : pair.west;
+        writer.clockOffsetNanos = Duration.ofHours(1).toNanos();
+        writer.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        writer.clockOffsetNanos = 0;
+    }
+}

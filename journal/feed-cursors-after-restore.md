@@ -1,0 +1,14 @@
+# The feeds accepted cursors from a forgotten history
+
+**Found by** a reproduction of the manual's hazards. After a restore that forgot only imports or unshipped writes, an old
+cursor got 200, without 20 deletes and 80 puts. Incremental backups and the conflict feed use the same cursors.
+
+**Cause.** A cursor's ID changed only with the stream ID, which changes only if the other site saw the forgotten changes.
+
+**Fix.** Each leadership that may have gone backward logs a feed epoch: a random ID and the present sequences. A cursor
+carries the ID of the epoch that issued its sequence. A restart therefore expires no cursor, and a restore those beyond the copy.
+
+**Cost.** A field and a list in the partition's header, from cluster version 3. A cursor expires after 64 such leaderships with
+changes in between.
+
+**Test.** `ReusedIdentifierTest`.

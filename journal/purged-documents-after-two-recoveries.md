@@ -1,0 +1,17 @@
+# A merge revived purged documents
+
+**Found by** an independent test of the recovery tools, and a reproduction of the manual's hazards. 100 deleted and purged
+documents returned at both sites, without a record, when one site was restored while the other ran `cluster recover`, or
+was restored from a copy that predated wipes of both.
+
+**Cause.** Only a side that had not gone backward took an absent document for a purged one. In the second case the intact
+side suspected a loss of its own, because its wipe had erased the checkpoint of the restored stream.
+
+**Fix.** A side that goes backward stores its purge floor. Its history has seen every version up to that floor, so if the
+other side went backward too, it removes such a document there. It stores no floor if it is being rebuilt, or knows that it
+missed mutations.
+
+**Cost.** One header field, from cluster version 3. Each such document gets a `recovery` record, because a third recovery or
+a wrong clock can defeat the argument. The verdict of its last write then reads `lost`.
+
+**Test.** `RepeatedRecoveryTest`.
