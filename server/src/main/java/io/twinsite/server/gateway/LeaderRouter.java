@@ -26,7 +26,6 @@ public final class LeaderRouter {
 
     private final NodeServices services;
     private final LeaderLocator locator;
-    private final Procedure<Boolean, Boolean> ping;
 
     /**
      * The time limits of a call.
@@ -56,7 +55,6 @@ public final class LeaderRouter {
     public LeaderRouter(NodeServices services) {
         this.services = services;
         this.locator = new LeaderLocator(services);
-        this.ping = new Procedure<>(services, "node.ping", Boolean.class, Boolean.class, _ -> true);
     }
 
     public static String describeMissingPartitions(Site site, Collection<Integer> partitions) {
@@ -167,21 +165,9 @@ public final class LeaderRouter {
             boolean mayStillAnswer = !policy.isIdempotent()
                     && leader.site() == getLocalSite()
                     && services.leaders().isServingClients(leader.number());
-            isDeposed = wasListed
-                    && !mayStillAnswer
-                    && !isListedAsLeader(leader, partitions)
-                    && (policy.isIdempotent() || leader.site() != getLocalSite() || !answersPing(leader));
+            isDeposed = wasListed && !mayStillAnswer && !isListedAsLeader(leader, partitions);
         }
         return Blocking.awaitResult(reply);
-    }
-
-    /** A removed node gets no more announcements, so its directory drops leaders that are alive. */
-    private boolean answersPing(NodeId node) {
-        try {
-            return ping.callNode(node, true, LEADER_CHECK_INTERVAL);
-        } catch (RpcException _) {
-            return false;
-        }
     }
 
     private boolean isListedAsLeader(NodeId node, List<Integer> partitions) {
