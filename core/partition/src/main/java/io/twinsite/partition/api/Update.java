@@ -10,6 +10,11 @@ public sealed interface Update {
         return !(this instanceof Put || this instanceof Delete);
     }
 
+    /** Returns whether the result depends on the body or the user attributes. The update must be valid. */
+    default boolean needsContent() {
+        return keepsContent() && !(this instanceof Edit edit && edit.needsOnlyMetadata());
+    }
+
     default List<AttributeEdit> listAttributeEdits() {
         return switch (this) {
             case Edit edit -> edit.edits();

@@ -319,7 +319,7 @@ public final class LocalWriter {
     private EditResult evaluateEdit(Key key, BaseDocument document, Update.Edit edit, Condition condition, long cas)
             throws RequestException {
         var current = document.metadata();
-        if (current.deleted() && edit.needsOnlyMetadata()) {
+        if (current.deleted() && edit.needsOnlyMetadata() && !edit.importOnly()) {
             // Creating the document would stream an empty body, and an import must beat no write (rule 6).
             throw new RequestException(Failures.ofNotFound(key));
         }

@@ -264,6 +264,10 @@ final class DocumentLock {
         }
         queue.discardReadAhead();
         saveRecord();
+        if (resourceLimits.getPendingBytes() - startBytes >= MIN_LARGE_WRITE_BYTES) {
+            // The holder may have added local attributes for which the queued writes were not charged.
+            state.omitSupersededAttributes(key);
+        }
         long batchBytes = resourceLimits.getPendingBytes() - startBytes;
         if (batchBytes >= MIN_LARGE_WRITE_BYTES) {
             resourceLimits.addPendingDrainBytes(batchBytes);

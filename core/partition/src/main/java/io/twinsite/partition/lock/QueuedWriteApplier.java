@@ -47,7 +47,7 @@ final class QueuedWriteApplier {
 
     /** Reads what the head {@code write} needs and starts its scan, or returns false while that is being loaded. */
     boolean tryPrepareWrite(Request.Write write, PendingLoads loads) {
-        if (!write.update().keepsContent()) {
+        if (!write.update().needsContent()) {
             return true;
         }
         var holder = findWinningHolder(write, lockRecord.headPosition);

@@ -65,7 +65,7 @@ final class RewriteCosts {
         long sizeBytes = Math.min(
                 current.localAttributes().getSizeBytes() + lockRecord.attributeGrowthBytes, Limits.MAX_ATTRIBUTE_BYTES);
         Update update = write.update();
-        if (update.keepsContent() && !(update instanceof Update.Edit edit && edit.needsOnlyMetadata())) {
+        if (update.needsContent()) {
             int contentBytes = estimateMaxBodyBytes(transformer.estimateStoredBytes(write.key()), 0);
             boolean keepsBody = update instanceof Update.Edit edit && edit.body() == null;
             sizeBytes += keepsBody ? contentBytes : Math.min(contentBytes, Limits.MAX_ATTRIBUTE_BYTES);

@@ -99,8 +99,7 @@ final class WriteQueue {
             return refusal;
         }
         appendWrite(write, value, rewriteBytes);
-        if (request.update().keepsContent()
-                && !(request.update() instanceof Update.Edit edit && edit.needsOnlyMetadata())) {
+        if (request.update().needsContent()) {
             editEndPosition = lockRecord.tailPosition;
         }
         if (callback != null) {

@@ -156,6 +156,13 @@ public final class LeaderState {
         overlay.addEffect(effect);
     }
 
+    /** Shrinks the open entry after several writes to {@code key}. See {@link SupersededAttributes}. */
+    public void omitSupersededAttributes(Key key) {
+        if (openEntry != null) {
+            chargeBytes(openEntry, -SupersededAttributes.omitAttributes(openEntry.effects, key));
+        }
+    }
+
     public long getValue(HeaderField.Numeric field) {
         return header.getValue(field);
     }

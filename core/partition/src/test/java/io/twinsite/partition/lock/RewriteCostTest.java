@@ -1,6 +1,8 @@
 package io.twinsite.partition.lock;
 
+import static io.twinsite.partition.testing.Requests.createDelete;
 import static io.twinsite.partition.testing.Requests.createEdit;
+import static io.twinsite.partition.testing.Requests.createImport;
 import static io.twinsite.partition.testing.Requests.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +23,7 @@ import io.twinsite.partition.testing.TestSite;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,13 +86,9 @@ class RewriteCostTest {
         east.flushEngines();
         long token = east.lockDocument(KEY);
         assertThat(queueEdits("_seen", 2000)).isEqualTo(2000);
-        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        east.executeRequest(new Request.Unlock(KEY, token));
+        assertRareBodyReads(new Request.Unlock(KEY, token));
 
-        // Each read allocates a copy of the body.
-        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200L * LARGE_BODY.length());
         assertThat(east.getMetadata(KEY).localAttributes().findJson("_seen")).isEqualTo("1999");
     }
 
@@ -109,6 +108,37 @@ class RewriteCostTest {
     }
 
     @Test
+    void readsNoRetainedBodyForImportsThatLoseToDelete() {
+        east.putDocument(KEY, LARGE_BODY);
+        long token = east.lockDocument(KEY);
+        queueEdits("scan", 1);
+        IntStream.range(0, 2000).forEach(_ -> east.executeRequest(createImport(KEY, null, Condition.NONE)));
+
+        assertRareBodyReads(createDelete(KEY, Condition.ofCas(token)));
+
+        assertThat(east.getStatus().conflictsLost()).isEqualTo(2001);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scan", "_seen"})
+    void logsLocalAttributesThatHolderAddsOncePerBatch(String attributeName) {
+        String json = "\"" + "x".repeat(60_000) + "\"";
+        east.putDocument(KEY, "{}");
+        long token = east.lockDocument(KEY);
+        queueEdits(attributeName, 50);
+
+        east.executeRequest(new Request.Write(
+                KEY, createEdit(KEY, AttributeEdit.ofUpsert("_scan", json)).update(), Condition.ofCas(token)));
+
+        assertThat(east.getLog().getEntryBytes()).isLessThan(5L * json.length());
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_scan")).isEqualTo(json);
+        var leaderDocument = east.getDocument(KEY);
+        east.failOver(0);
+        assertThat(east.getDocument(KEY)).isEqualTo(leaderDocument);
+        assertThat(leaderDocument.queuedWriteCount()).isZero();
+    }
+
+    @Test
     void returnsEveryChargeWhenQueueHasDrained() {
         east.putDocument(KEY, LARGE_BODY);
         long token = east.lockDocument(KEY);
@@ -120,6 +150,14 @@ class RewriteCostTest {
         east.lockDocument(KEY);
 
         assertThat(queueEdits("scan", 400)).isCloseTo(countWritesWithinBudget(LARGE_BODY.length()), Offset.offset(2L));
+    }
+
+    // Each read allocates a copy of the body.
+    private void assertRareBodyReads(Request release) {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        east.executeRequest(release);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200L * LARGE_BODY.length());
     }
 
     /** Commits the records that release 0.2.0 wrote for an ended lock's attribute edits, and elects a leader on them. */

@@ -55,6 +55,10 @@ public final class FakeLog implements ReplicatedLog {
         return entries.getLast();
     }
 
+    public long getEntryBytes() {
+        return entries.stream().mapToLong(entry -> entry.length).sum();
+    }
+
     public int getEntryCount() {
         return entries.size();
     }
