@@ -989,9 +989,9 @@ components:
         deferred_write_count: { type: [integer, "null"], format: int64 }
         conflict_count: { type: [integer, "null"], format: int64 }
         document_count: { type: [integer, "null"], format: int64 }
-        first_handshake_pending:
+        serving_alone:
           type: boolean
-          description: The partition started empty and has never reached the other site. False without a leader.
+          description: The leader has not reached the other site, and the partition has never exchanged a write with it.
     Problem:
       type: object
       properties:

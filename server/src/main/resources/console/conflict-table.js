@@ -1,11 +1,11 @@
 import { createElement, createLink, createRow } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatTime, formatTimestamp } from "./format.js";
 import { createKeyLabel, formatKey, getConflictKey } from "./keys.js";
 import { formatRoute } from "./routes.js";
 
 /** @param {HTMLElement} tableBody */
 export function createConflictTable(tableBody) {
-  const header = createRow("th", ["Key", "Written at", "Lost at", "Reason", "Detected (UTC)"]);
+  const header = createRow("th", ["Key", "Written at", "Lost at", "Reason", "Written (UTC)", "Detected (UTC)"]);
   return createElement("table", "conflict-table", createElement("thead", "", header), tableBody);
 }
 
@@ -23,6 +23,7 @@ export function createConflictRows(conflicts, filter) {
       createElement("span", origin, origin),
       createElement("span", conflict.lost_at, conflict.lost_at),
       conflict.reason.replaceAll("_", " "),
+      formatTimestamp(conflict.loser.version.timestamp),
       formatTime(conflict.detected_at),
     ]);
     row.dataset.conflictId = conflict.id;

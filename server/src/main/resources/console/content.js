@@ -12,16 +12,25 @@ const MAX_TEXT_LENGTH = 400;
 const MAX_PREVIEW_LINE_COUNT = 200;
 
 /** @param {string} text */
+function escapeText(text) {
+  // Stored text must not look like the escape of an invisible character.
+  return escapeInvisibleCharacters(text.replaceAll("\\u{", "\\u{5c}u{"));
+}
+
+/** @param {string} text */
 function abbreviateText(text) {
   if (text.length <= MAX_TEXT_LENGTH) {
-    return [escapeInvisibleCharacters(text)];
+    return [escapeText(text)];
   }
   const keptLength = MAX_TEXT_LENGTH / 4;
-  return [
-    escapeInvisibleCharacters(text.slice(0, keptLength)),
-    createElement("em", "", ` … ${(text.length - 2 * keptLength).toLocaleString("en")} characters … `),
-    escapeInvisibleCharacters(text.slice(-keptLength)),
-  ];
+  // Neither boundary may split a surrogate pair.
+  const [start, end] = [keptLength, text.length - keptLength].map(
+    (index) => index + Number((text.codePointAt(index - 1) ?? 0) > 0xffff),
+  );
+  const button = createButton(`Show ${(end - start).toLocaleString("en")} characters`, () =>
+    button.replaceWith(escapeText(text.slice(start, end))),
+  );
+  return [escapeText(text.slice(0, start)), button, escapeText(text.slice(end))];
 }
 
 /**

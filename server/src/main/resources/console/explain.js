@@ -5,9 +5,16 @@ import { createDownloadButtons, createPreview } from "./content.js";
 import { fetchCurrentDocument } from "./current-document.js";
 import { createButton, createElement, createMessages, createRow, getElement } from "./dom.js";
 import { formatDuration, formatTime, formatWrite } from "./format.js";
-import { createKeyLabel, formatDocumentPath, formatDocumentRoute, formatKey, parseKeyParameter } from "./keys.js";
+import {
+  createKeyLabel,
+  formatDocumentPath,
+  formatDocumentRoute,
+  formatKey,
+  parseKey,
+  parseKeyParameter,
+} from "./keys.js";
 import { Loader } from "./loader.js";
-import { formatRoute, openRoute } from "./routes.js";
+import { openRoute } from "./routes.js";
 import { decodeUtf8, escapeInvisibleCharacters } from "./text.js";
 
 const SITE_NAMES = ["east", "west"];
@@ -137,7 +144,7 @@ async function fetchExplanation(key, signal) {
 
 /** @param {RouteParameters} parameters */
 export function showDocument(parameters) {
-  keyInput.value = parameters.key ?? "";
+  keyInput.value = formatKey(new TextEncoder().encode(parameters.key));
   if (parameters.key || parameters.key_base64) {
     loader.loadContent("Querying both sites…", async (signal) =>
       fetchExplanation(parseKeyParameter(parameters), signal),
@@ -151,5 +158,5 @@ export function showDocument(parameters) {
 
 getElement("document-lookup").onsubmit = (event) => {
   event.preventDefault();
-  openRoute(formatRoute("document", { key: keyInput.value }));
+  openRoute(formatDocumentRoute(parseKey(keyInput.value)));
 };

@@ -57,6 +57,11 @@ export function formatTime(time) {
   return new Date(time).toISOString().replace("T", " ").replace("Z", "");
 }
 
+/** @param {string} timestamp a version's epoch nanoseconds, all of which are shown so that no two look alike */
+export function formatTimestamp(timestamp) {
+  return formatTime(Number(BigInt(timestamp) / 1_000_000n)) + timestamp.slice(-6).padStart(6, "0");
+}
+
 /** @param {{version: Version, deleted?: boolean | null}} write */
 export function formatWrite({ version, deleted }) {
   if (version.timestamp === "0") {

@@ -27,6 +27,20 @@ export function formatKey(key) {
 }
 
 /**
+ * Reverses `formatKey`. A backslash that starts no escape stands for itself.
+ * @param {string} text
+ */
+export function parseKey(text) {
+  const tokens = text.matchAll(/\\x([\da-f]{2})|\\u\{(10[\da-f]{4}|[\da-f]{1,5})\}|\\(\\)|./gsu);
+  return Uint8Array.from(
+    tokens.flatMap(([token, byte, codePoint, backslash]) => {
+      const character = codePoint ? String.fromCodePoint(Number.parseInt(codePoint, 16)) : (backslash ?? token);
+      return byte ? [Number.parseInt(byte, 16)] : new TextEncoder().encode(character);
+    }),
+  );
+}
+
+/**
  * Shows the whole key, and marks where it differs from the most similar of `otherTexts` if the two look alike.
  * @param {string} text a result of `formatKey`
  * @param {string[]} otherTexts

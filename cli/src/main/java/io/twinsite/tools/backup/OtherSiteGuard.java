@@ -121,8 +121,7 @@ public final class OtherSiteGuard {
 
     // With `site serve-empty`, the operator has accepted that this site's writes replace whatever the other site holds.
     private boolean isServingAlone(List<PartitionSummary> summaries) {
-        return summaries.stream()
-                .allMatch(summary -> summary.site().equals(otherSite) || summary.firstHandshakePending());
+        return summaries.stream().allMatch(summary -> summary.site().equals(otherSite) || summary.servingAlone());
     }
 
     /** Returns whether {@code source} has delivered its writes older than {@code ageMillis}. A backlog's lag is 0 if unknown. */

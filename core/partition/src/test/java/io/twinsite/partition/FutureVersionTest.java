@@ -14,6 +14,7 @@ import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,22 @@ class FutureVersionTest {
         assertThat(east.getPartition().getFutureVersionCount()).isOne();
         east.runFor(STEP);
         assertThat(east.getPartition().getFutureVersionCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "timestamp of a new key")
+    void datesNewKeyByClockThatWasCorrectedAfterPurge() {
+        east.runFor(Duration.ofSeconds(1));
+        west.deleteDocument(KEY);
+        new TestStream(west, east).deliverAll();
+        east.runFor(RETENTION.multipliedBy(2));
+
+        east.stepWallClocks(STEP.negated());
+        east.runFor(RETENTION);
+
+        assertThat(east.putDocument(OTHER_KEY, "new").version().timestamp())
+                .as("timestamp of a new key")
+                .isLessThan(east.getContext().getWallNanos() + RETENTION.toNanos());
     }
 
     private void runForWeek() {

@@ -15,6 +15,7 @@ import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.ReplicationSummary;
 import io.twinsite.protocol.http.ReplicationSummary.LinkState;
 import io.twinsite.protocol.http.SiteStatus;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -198,6 +199,50 @@ class ConsoleMockIT {
         browser.waitForTexts(".comparison-summary", "The versions differ in body.");
         assertThat(browser.readTexts(".diff mark")).isEqualTo(expectedMarks);
         assertThat(browser.readTexts(".diff").getFirst()).hasSizeLessThan(2000);
+    }
+
+    @Test
+    void expandsOmittedTextAndTellsEscapesFromStoredText() {
+        String body = "x".repeat(300) + "\t\\u{9}" + "x".repeat(300);
+        setRecord("key", formatWrite(body), formatWrite("y"));
+        browser.get(node.getUrl() + "#conflicts?id=" + formatId("key"));
+
+        browser.clickButton("Show 406 characters");
+
+        browser.waitForTexts(".diff del", body.replace("\t\\", "\\u{9}\\u{5c}"));
+    }
+
+    @Test
+    void looksUpKeyAsItIsShown() {
+        browser.get(node.getUrl() + "#document");
+
+        browser.submitInput("#document-key", "a\\\\b\\c\\u{9}\\x41");
+
+        assertThat(browser.getCurrentUrl()).endsWith("key=a%5Cb%5Cc%09A");
+    }
+
+    @Test
+    void listsExactTimestampOfEachLoser() {
+        setSearchResults("k", "k");
+
+        browser.get(node.getUrl() + "#conflicts?key_prefix=k");
+
+        browser.waitForSubstring("#conflict-list tbody tr", "1970-01-01 00:00:00.000000001");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "order of attribute members")
+    void showsAttributeMembersInStoredOrder() {
+        setRecord(
+                "key",
+                formatWrite("").replace("{}", "{\"a\": {\"2\": \"first\", \"1\": \"second\"}}"),
+                formatWrite(""));
+        browser.get(node.getUrl() + "#conflicts?id=" + formatId("key"));
+        browser.waitForTexts(".comparison-summary", "The versions differ in attributes.");
+
+        assertThat(browser.readTexts(".diff").getFirst())
+                .as("order of attribute members")
+                .containsSubsequence("first", "second");
     }
 
     private static void setViewportWidth(int width) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the leader's node name; null if there is none
  * @param problem why the partition does not serve; null if it does
- * @param firstHandshakePending whether the partition started empty and has never reached the other site
+ * @param servingAlone whether the leader has not reached the other site, and the sites have never exchanged a write
  */
 public record PartitionSummary(
         String site,
@@ -19,10 +19,10 @@ public record PartitionSummary(
         long deferredWriteCount,
         long conflictCount,
         long documentCount,
-        boolean firstHandshakePending)
+        boolean servingAlone)
         implements PartialReport {
     @Override
     public boolean isLowerBound(String propertyName) {
-        return leader == null;
+        return leader == null && !propertyName.equals("partition");
     }
 }

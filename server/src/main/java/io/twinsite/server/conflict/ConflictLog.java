@@ -49,6 +49,8 @@ public final class ConflictLog {
     private static final int MAX_CONCURRENT_BODY_READS = 64;
     private static final int SCAN_PAGE_RECORD_COUNT = 256;
     private static final int SCAN_THREADS_PER_SITE = 32;
+    // Leaves most of the node's budget to other clients while an export's own is slow.
+    private static final int MAX_SCAN_CONTENT_BYTES = 8 << 20;
     private static final int MAX_UNRESERVED_BYTES = 16 << 10;
     // An export cannot resume, and keeps its client waiting with padding.
     private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofMinutes(10);
@@ -114,13 +116,14 @@ public final class ConflictLog {
         // One merged page completes a small result in one round trip, and finds the unreachable partitions.
         byte[] cursor = scanFirstPage(query, consumer);
         if (cursor != null) {
+            var bytePermits = new Semaphore(MAX_SCAN_CONTENT_BYTES, true);
             Blocking.runConcurrently(
                     query.getSites(),
                     Site.values().length,
                     site -> Blocking.runConcurrently(
                             selectPartitions(query.getFilter()),
                             SCAN_THREADS_PER_SITE,
-                            partition -> scanPartition(query, site, partition, cursor, consumer)));
+                            partition -> scanPartition(query, site, partition, cursor, bytePermits, consumer)));
         }
     }
 
@@ -190,10 +193,10 @@ public final class ConflictLog {
             Site site,
             int partition,
             byte[] firstCursor,
+            Semaphore bytePermits,
             Consumer<List<ConflictRecord>> consumer) {
         for (byte[] cursor = firstCursor; cursor != null; ) {
-            try (var inlineReservation = scanBudget.openReservation(SCAN_MEMORY_TIMEOUT);
-                    var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+            try (var inlineReservation = scanBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
                 inlineReservation.growTo(InlineBudget.computeMaxBytes(SCAN_PAGE_RECORD_COUNT));
                 List<ListResult> results =
                         readBatches(query, site, List.of(partition), cursor, _ -> SCAN_PAGE_RECORD_COUNT);
@@ -202,8 +205,14 @@ public final class ConflictLog {
                 }
                 ConflictBatch batch = results.getFirst().batch();
                 inlineReservation.shrinkTo(batch.countInlineBytes());
-                contentReservation.growTo(batch.countContentBytes());
-                consumer.accept(loadOmittedBodies(batch.entries()));
+                int permitCount = Math.min(batch.countContentBytes(), MAX_SCAN_CONTENT_BYTES);
+                bytePermits.acquireUninterruptibly(permitCount);
+                try (var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+                    contentReservation.growTo(batch.countContentBytes());
+                    consumer.accept(loadOmittedBodies(batch.entries()));
+                } finally {
+                    bytePermits.release(permitCount);
+                }
                 cursor = batch.nextCursor();
             }
         }

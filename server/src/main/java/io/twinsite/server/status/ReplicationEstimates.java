@@ -79,6 +79,12 @@ final class ReplicationEstimates {
     }
 
     private static double estimateDrainSeconds(NodeReport node) {
+        if (node.streamBacklogs()
+                .anyMatch(stream -> stream.backlogCount() > 0
+                        && stream.state() != StreamState.STREAMING
+                        && stream.state() != StreamState.HANDSHAKING)) {
+            return Double.POSITIVE_INFINITY;
+        }
         if (!isLagging(node)) {
             return 0;
         }

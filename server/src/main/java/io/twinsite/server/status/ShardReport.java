@@ -42,7 +42,7 @@ public record ShardReport(
      * A partition that the shard leads.
      *
      * @param awaitingPeer see {@link Partition#isAwaitingPeer}
-     * @param firstHandshakePending whether it has never completed a handshake with the other site
+     * @param servingAlone whether it has not reached the other site, and has never exchanged a write with it
      * @param futureVersionCount see {@link Partition#getFutureVersionCount}
      */
     public record LedPartition(
@@ -51,7 +51,7 @@ public record ShardReport(
             List<Integer> voters,
             PartitionStatus status,
             boolean awaitingPeer,
-            boolean firstHandshakePending,
+            boolean servingAlone,
             @Nullable Long futureVersionCount) {}
 
     /**
@@ -99,7 +99,7 @@ public record ShardReport(
                         group.membership().voters(),
                         partition.getQueries().getStatus(),
                         partition.isAwaitingPeer(),
-                        partition.getQueries().getConflictLogLossMillis() == Long.MAX_VALUE,
+                        partition.getOutboundStream().getIdentity().isServingAlone(),
                         partition.getFutureVersionCount()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
                 blockedGroups.add(BlockedGroup.fromStatus(group));

@@ -218,7 +218,7 @@ public final class SiteReport {
                 status.deferredCount(),
                 status.conflictCount(),
                 status.documentCount(),
-                leader.state().firstHandshakePending());
+                leader.state().servingAlone());
     }
 
     private static @Nullable String describeRefusal(LedPartition partition) {

@@ -8,6 +8,7 @@ import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.Alert.Cause;
+import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ReplicationSummary;
 import io.twinsite.protocol.http.ScrubStatus;
 import io.twinsite.raft.GroupStatus;
@@ -56,6 +57,23 @@ class AlertRulesTest {
         backlogGrowthBytesPerSecond = 5000;
 
         assertThat(findAlerts()).isEmpty();
+    }
+
+    @Test
+    void estimatesNoDrainTimeForYoungBacklogOnStalledLink() {
+        backlogs = List.of(new StreamStatus(0, StreamState.LINK_STALLED, 10, 10_000, 10, 90));
+
+        assertThat(createSiteReport().toSiteStatus().replication().drainSeconds())
+                .isNull();
+    }
+
+    @Test
+    void namesPartitionZeroWithoutLeader() {
+        var summary = new SiteReport(Site.EAST, 1, List.of(NODE), List.of())
+                .summarizePartitions()
+                .getFirst();
+
+        assertThat(ApiJson.MAPPER.valueToTree(summary).get("partition").isInt()).isTrue();
     }
 
     @Test

@@ -105,6 +105,13 @@ public final class StreamIdentity {
                 && state.getValue(HeaderField.VERIFIED_STREAM_ID) == state.getValue(HeaderField.OUTBOUND_STREAM_ID);
     }
 
+    /** Returns whether this side has neither sent nor received a mutation, and this leadership has had no handshake. */
+    public boolean isServingAlone() {
+        return state.getValue(HeaderField.BRANCH_LIMIT) != NO_LIMIT
+                && getLoggedBranchEnd() == 0
+                && state.getValue(HeaderField.INBOUND_BRANCH_ID) == StreamPosition.NO_BRANCH;
+    }
+
     /** Logs this leadership's branch. It must be committed before the leadership sends a mutation. */
     public void logBranch() {
         state.raiseValue(HeaderField.VERIFIED_STREAM_ID, state.getValue(HeaderField.OUTBOUND_STREAM_ID));

@@ -94,6 +94,13 @@ public final class SiteClock implements SiteTime {
             source = Source.RUNNING_TIME;
         }
         followAgreedStep();
+        if (isNear(siteOffset, runningOffsetNanos)
+                && isNear(siteOffset, getWallOffsetNanos())
+                && !isNear(runningOffsetNanos, getWallOffsetNanos())) {
+            // A corrected wall clock is on the other side of the site's time, and is reached in two steps within the
+            // bound.
+            followSiteTime();
+        }
     }
 
     /** Takes the site's time on an operator's word. Returns the step in nanoseconds, or nothing if the site has no time. */

@@ -68,6 +68,19 @@ final class SiteClockTest implements NodeClock {
     }
 
     @Test
+    void followsCorrectionToOtherSideOfSiteTime() {
+        runWithOffsets(Duration.ZERO, Duration.ZERO);
+        ownOffset = Duration.ofMillis(4800);
+        assertThat(getRunningOffset()).isEqualTo(ownOffset);
+
+        ownOffset = Duration.ofMillis(-300);
+        monotonicNanos += TICK_INTERVAL.toNanos();
+        siteClock.tick();
+
+        assertThat(getRunningOffset()).isEqualTo(ownOffset);
+    }
+
+    @Test
     void followsLargeForwardStepOnlyOnceBothSitesAgree() {
         runWithOffsets(Duration.ZERO, Duration.ZERO);
 
