@@ -32,13 +32,15 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final WriteBufferWaterMark SEND_BUFFER_LIMIT = new WriteBufferWaterMark(48 << 20, 64 << 20);
 
     private final Channel channel;
+    private final PeerIdentity identity;
+    private final boolean isDialed;
     private final PeerListener listener;
     private final RefusalLog refusalLog;
     private final Consumer<PeerConnection> onAuthenticated;
     private final PeerHandshake handshake;
     private final FrameDecoder decoder = new FrameDecoder(MAX_HANDSHAKE_BYTES, this::receiveFrame);
     private @Nullable NodeId peer;
-    private boolean hasFailed;
+    private volatile boolean hasFailed;
 
     PeerConnection(
             Channel channel,
@@ -49,6 +51,8 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             RefusalLog refusalLog,
             Consumer<PeerConnection> onAuthenticated) {
         this.channel = channel;
+        this.identity = identity;
+        this.isDialed = dialedPeer != null;
         this.listener = listener;
         this.refusalLog = refusalLog;
         this.onAuthenticated = onAuthenticated;
@@ -122,11 +126,23 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (peer == null) {
             peer = handshake.receiveMessage(Arrays.copyOf(buffer, length));
             if (peer != null) {
+                admitProcess(peer);
                 decoder.setMaxPayloadBytes(MAX_FRAME_BYTES);
                 onAuthenticated.accept(this);
             }
-        } else if (code != CONTROL_CODE) {
+        } else if (code != CONTROL_CODE && !hasFailed) {
             listener.onFrame(this, FrameKind.fromCode(code), buffer, length);
+        }
+    }
+
+    // Only the nodes of one site vote together.
+    private void admitProcess(NodeId node) {
+        long processId = handshake.getPeerProcessId();
+        if (node.site() == identity.self().site() && processId != PeerProcesses.UNKNOWN_PROCESS_ID) {
+            runAfterClose(identity.processes().admitConnection(node, processId, isDialed, () -> {
+                hasFailed = true;
+                close();
+            }));
         }
     }
 

@@ -34,6 +34,7 @@ final class PeerHandshake {
     private byte @Nullable [] remoteGreeting;
     private int peerVersion = ClusterVersion.V1;
     private ShardId peerShard;
+    private long peerProcessId = PeerProcesses.UNKNOWN_PROCESS_ID;
 
     /** {@code dialedPeer} is null on the accepting side. {@code shardIndex} is 0 on the RPC channel. */
     PeerHandshake(PeerIdentity identity, int shardIndex, @Nullable NodeId dialedPeer, Consumer<byte[]> sender) {
@@ -49,6 +50,7 @@ final class PeerHandshake {
         writer.writeBytes(nonce);
         writer.writeByte(ClusterVersion.LATEST);
         writer.writeByte(shardIndex);
+        writer.writeLong(identity.processes().getLocalProcessId());
         localGreeting = writer.toByteArray();
     }
 
@@ -59,6 +61,10 @@ final class PeerHandshake {
 
     ShardId getPeerShard() {
         return peerShard;
+    }
+
+    long getPeerProcessId() {
+        return peerProcessId;
     }
 
     void sendGreeting() {
@@ -108,6 +114,8 @@ final class PeerHandshake {
         int peerShardCount = Integer.parseInt(settings.group(2));
         if (peerVersion >= ClusterVersion.V2) {
             peerShard = readShard(greeting, peerShardCount);
+            // The greeting of release 0.2.0 ends here, and that release ignores further bytes.
+            peerProcessId = greeting.hasRemaining() ? greeting.readLong() : PeerProcesses.UNKNOWN_PROCESS_ID;
         } else if (peerShardCount != identity.shardCount()) {
             throw new MalformedDataException(
                     "shard_count must be equal until the peer is upgraded: %s has shard_count=%d, %s has shard_count=%d"

@@ -23,7 +23,20 @@ public record PeerIdentity(
         ClusterVersion clusterVersion,
         byte[] secret,
         @Nullable SslContext serverTls,
-        @Nullable SslContext clientTls) {
+        @Nullable SslContext clientTls,
+        PeerProcesses processes) {
+
+    /** Creates the identity of a new process. */
+    public PeerIdentity(
+            NodeId self,
+            String clusterSettings,
+            int shardCount,
+            ClusterVersion clusterVersion,
+            byte[] secret,
+            @Nullable SslContext serverTls,
+            @Nullable SslContext clientTls) {
+        this(self, clusterSettings, shardCount, clusterVersion, secret, serverTls, clientTls, new PeerProcesses());
+    }
 
     public static PeerIdentity fromConfig(NodeConfig config, Credentials credentials, ClusterVersion clusterVersion) {
         TlsFiles tls = config.tls();

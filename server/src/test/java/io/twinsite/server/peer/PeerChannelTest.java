@@ -48,6 +48,7 @@ final class PeerChannelTest {
         lower.awaitEvents("connected");
         var resumption = new CompletableFuture<Void>();
         lower.channel.getEventLoop().execute(resumption::join);
+        lower.rpc.getPeerChannel().getEventLoop().execute(resumption::join);
 
         try {
             var restarted = new RecordingShard(LOWER_NODE);
@@ -60,14 +61,30 @@ final class PeerChannelTest {
         }
     }
 
+    @Test
+    void refusesSecondProcessUnderNameOfConnectedPeer() throws InterruptedException {
+        var lower = new RecordingShard(LOWER_NODE);
+        var higher = new RecordingShard(HIGHER_NODE);
+        lower.awaitEvents("connected");
+        higher.awaitEvents("connected");
+
+        var duplicate = new RecordingShard(LOWER_NODE);
+
+        duplicate.awaitEvents("connected", "disconnected", "connected", "disconnected");
+        assertThat(higher.events).isEmpty();
+        higher.sendFrame(LOWER_NODE);
+        assertThat(lower.frameConnections.take().getPeer()).isEqualTo(HIGHER_NODE);
+    }
+
     private final class RecordingShard implements PeerListener {
         final BlockingQueue<PeerConnection> frameConnections = new LinkedBlockingQueue<>();
         final BlockingQueue<String> events = new LinkedBlockingQueue<>();
         final PeerChannel channel;
+        final ClusterRpc rpc;
 
         RecordingShard(NodeId node) {
             PeerIdentity identity = LoopbackPeers.createIdentity(node);
-            var rpc = new ClusterRpc(peers.createEventLoop(), identity, peers.members);
+            rpc = new ClusterRpc(peers.createEventLoop(), identity, peers.members);
             channel = new PeerChannel(
                     PeerChannel.FIRST_SHARD_CHANNEL_INDEX, peers.createEventLoop(), identity, peers.members, this);
             peers.startNode(node, List.of(rpc.getPeerChannel(), channel));
