@@ -10,6 +10,7 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
 import io.twinsite.server.gateway.Gateways;
+import io.twinsite.server.gateway.SalvageForwarder;
 import io.twinsite.server.health.HealthService;
 import io.twinsite.server.http.OpenRequests;
 import io.twinsite.server.kv.KvChannelInitializer;
@@ -116,8 +117,9 @@ final class NodeServer {
     }
 
     void startNode() {
-        var membership = new MembershipService(services, storage.getClusterVersion());
-        startShards();
+        List<Membership> initialMemberships = ShardSettingsFactory.computeInitialMemberships(config);
+        var membership = new MembershipService(services, storage.getClusterVersion(), initialMemberships);
+        startShards(initialMemberships);
         membership.startService(() -> System.exit(0));
         List<EventLoop> shardLoops =
                 runners.stream().map(ShardRunner::getEventLoop).toList();
@@ -130,6 +132,7 @@ final class NodeServer {
                 .addShutdownHook(new Thread(
                         () -> stopNode(membership, httpInitializer.getOpenRequests(), kvInitializer), "shutdown"));
         new CredentialsWatcher(config.credentialsFile(), services.authenticator()).startPolling();
+        new SalvageForwarder(services, gateways).startForwarding();
         new VersionNegotiator(services).startNegotiation();
         var peerChannels = new ArrayList<PeerChannel>();
         peerChannels.add(services.rpc().getPeerChannel());
@@ -150,8 +153,7 @@ final class NodeServer {
         membership.drainBeforeExit(() -> httpRequests.hasOpenRequests() || kvInitializer.hasUnsentResponses());
     }
 
-    private void startShards() {
-        List<Membership> initialMemberships = ShardSettingsFactory.computeInitialMemberships(config);
+    private void startShards(List<Membership> initialMemberships) {
         services.shards()
                 .updateAllShards(shard -> shard.openReplicas(initialMemberships))
                 .join();

@@ -122,6 +122,22 @@ public record ConflictRecord(
         return loserContent.getSizeBytes() + winnerContent.content().getSizeBytes();
     }
 
+    public ConflictRecord withDetectedMillis(long newMillis) {
+        return new ConflictRecord(
+                key,
+                lostAt,
+                newMillis,
+                loserVersion,
+                loserVector,
+                loserDeleted,
+                bodyState,
+                loserContent,
+                reason,
+                winnerVersion,
+                winnerVector,
+                winnerContent);
+    }
+
     public ConflictRecord withLoserContent(BodyState newBodyState, Content newContent) {
         return withContents(newBodyState, newContent, winnerContent);
     }

@@ -7,6 +7,7 @@ import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.api.WriteEvidence;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
@@ -16,6 +17,7 @@ import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.partition.salvage.SalvageReinserter;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.salvage.WriteSalvage;
 import io.twinsite.partition.shard.ShardContext;
@@ -31,6 +33,7 @@ import io.twinsite.raft.StateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -274,7 +277,21 @@ public final class Partition implements StateMachine {
         return snapshots.resumeImport(listener);
     }
 
-    /** Starts to save the writes that the other site has not acknowledged. */
+    /** Returns whether this replica leads, and {@link SalvageReinserter#isReady}. */
+    public boolean canReinsertItems() {
+        return isServing() && requireLeader().getReinserter().isReady();
+    }
+
+    /** See {@link SalvageReinserter#reinsertItems}. */
+    public void reinsertItems(List<SalvagedItem> items, IntConsumer callback) {
+        if (isServing()) {
+            requireLeader().getReinserter().reinsertItems(items, callback);
+        } else {
+            callback.accept(0);
+        }
+    }
+
+    /** Starts to save the unshipped writes, the queued writes and the conflict records. */
     public Salvage startSalvage(SalvageStore store) {
         return new WriteSalvage(state, store);
     }

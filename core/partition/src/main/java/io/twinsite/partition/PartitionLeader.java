@@ -15,6 +15,7 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.document.RequestValidator;
+import io.twinsite.partition.document.SalvagedWriteResolver;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.lock.LockServices;
 import io.twinsite.partition.proposal.LeaderState;
@@ -31,6 +32,7 @@ import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.MutationResolver;
 import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.replication.TombstonePurger;
+import io.twinsite.partition.salvage.SalvageReinserter;
 import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
@@ -73,6 +75,7 @@ final class PartitionLeader {
     private final TombstonePurger tombstonePurger;
     private final InboundStream inboundStream;
     private final OutboundStream outboundStream;
+    private final SalvageReinserter reinserter;
 
     PartitionLeader(LeaderState state, ReplicaRecords records) {
         this.state = state;
@@ -116,6 +119,13 @@ final class PartitionLeader {
                 firstHandshake);
         outboundStream =
                 new OutboundStream(state, identity, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
+        reinserter = new SalvageReinserter(
+                state,
+                replies,
+                identity,
+                locks,
+                conflicts,
+                new SalvagedWriteResolver(state, documents, clock, conflicts));
         context.getBacklogBudget()
                 .addLeader(state.getCommitted().getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
         schedulePurges();
@@ -143,6 +153,10 @@ final class PartitionLeader {
 
     ConflictPurger getConflictPurger() {
         return conflictPurger;
+    }
+
+    SalvageReinserter getReinserter() {
+        return reinserter;
     }
 
     InboundStream getInboundStream() {

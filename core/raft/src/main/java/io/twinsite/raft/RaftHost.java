@@ -67,6 +67,11 @@ public interface RaftHost {
         return true;
     }
 
+    /** Returns whether every node can read the formats of cluster version 3. */
+    default boolean isVersion3Active() {
+        return true;
+    }
+
     /** Returns the last known shard count of another node. */
     default int getShardCount(int nodeId) {
         return 1;

@@ -405,6 +405,11 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public boolean isVersion3Active() {
+            return storeContext.getClusterVersion().isActive(ClusterVersion.V3);
+        }
+
+        @Override
         public boolean isDamage(RuntimeException failure) {
             return failure instanceof CorruptionException;
         }

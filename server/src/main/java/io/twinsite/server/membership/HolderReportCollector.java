@@ -1,6 +1,7 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.protocol.http.MemberState;
+import io.twinsite.raft.Membership;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.node.NodeServices;
@@ -24,15 +25,21 @@ final class HolderReportCollector {
     private final MemberExchange exchange;
     private final ReplicaControl control;
     private final PossibleHolders holders;
+    private final EmptyPartitionStarter starter;
     private final AtomicBoolean isLocalTableTrusted = new AtomicBoolean();
     private final NodePoll<Boolean> override;
 
     HolderReportCollector(
-            NodeServices services, MemberRegistry registry, MemberExchange exchange, ReplicaControl control) {
+            NodeServices services,
+            MemberRegistry registry,
+            MemberExchange exchange,
+            ReplicaControl control,
+            List<Membership> initialMemberships) {
         this.services = services;
         this.registry = registry;
         this.exchange = exchange;
         this.control = control;
+        this.starter = new EmptyPartitionStarter(services, registry, control, initialMemberships);
         this.holders = new PossibleHolders(services.clock(), listSiteMembers());
         this.override = NodePoll.register(
                 services,
@@ -53,7 +60,8 @@ final class HolderReportCollector {
     }
 
     void collectIfRequested() {
-        if (!holders.pollRequest() || !(isLocalTableTrusted.get() || hasPeerSiteTable())) {
+        boolean isRequested = holders.pollRequest() || starter.hasLeaderlessPartition();
+        if (!isRequested || !(isLocalTableTrusted.get() || hasPeerSiteTable())) {
             return;
         }
         SiteReplicas replicas = control.collectReplicas();
@@ -61,6 +69,9 @@ final class HolderReportCollector {
                 .allMatch(node ->
                         exchange.hasMergedTableOf(new NodeId(services.self().site(), node)))) {
             holders.recordReports(listSiteMembers(), replicas);
+            if (replicas.getReportingNodes().containsAll(listSiteMembers())) {
+                starter.startEmptyPartitions(replicas);
+            }
         }
     }
 

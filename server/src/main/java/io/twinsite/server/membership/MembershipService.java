@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.http.MemberState;
+import io.twinsite.raft.Membership;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
@@ -44,14 +45,14 @@ public final class MembershipService {
     private @Nullable Deadline leavingPollDeadline;
     private @Nullable Deadline exitDeadline;
 
-    public MembershipService(NodeServices services, ClusterVersion version) {
+    public MembershipService(NodeServices services, ClusterVersion version, List<Membership> initialMemberships) {
         this.services = services;
         registry = new MemberRegistry(services.config(), version);
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
         placement = new PlacementService(services, registry, control);
         drain = new LeadershipDrain(services.shards());
-        holderReports = new HolderReportCollector(services, registry, exchange, control);
+        holderReports = new HolderReportCollector(services, registry, exchange, control, initialMemberships);
     }
 
     /** Lets this site's empty partitions start without the other site's member table, on an operator's word. */

@@ -4,6 +4,7 @@ import io.twinsite.files.Directories;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.SalvagedWriteJson;
@@ -27,11 +28,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores salvaged writes as gzip files with one JSON document per line. Thread-safe. */
+/** Stores each discarded replica's items in a {@link PendingSalvageFile}, and its writes also as JSON Lines. Thread-safe. */
 public final class SalvageDirectory implements SalvageStore {
     private static final Logger LOG = LoggerFactory.getLogger(SalvageDirectory.class);
     private static final String FILE_SUFFIX = ".ndjson.gz";
@@ -52,8 +54,9 @@ public final class SalvageDirectory implements SalvageStore {
     }
 
     public int countFiles() {
-        String[] names = directory.toFile().list((_, name) -> name.endsWith(FILE_SUFFIX));
-        return names == null ? 0 : names.length;
+        return (int) listFileNames()
+                .filter(name -> name.endsWith(FILE_SUFFIX) || name.endsWith(PendingSalvageFile.SUFFIX))
+                .count();
     }
 
     @Override
@@ -63,80 +66,121 @@ public final class SalvageDirectory implements SalvageStore {
 
     @Override
     public SalvageFile createFile(int partition) {
-        return new JsonLinesFile("partition-%d-%s%s".formatted(partition, UUID.randomUUID(), FILE_SUFFIX));
+        return new ReplicaFiles("partition-%d-%s".formatted(partition, UUID.randomUUID()));
     }
 
-    // Concatenated gzip members form one valid file.
-    private static byte[] encodeMember(List<Mutation> writes) throws IOException {
-        var bytes = new ByteArrayOutputStream();
-        try (var member = new GZIPOutputStream(bytes)) {
-            for (Mutation write : writes) {
-                member.write(ApiJson.toBytes(toSalvagedWriteJson(write)));
-                member.write('\n');
+    /** Returns the files whose items their partitions have yet to reinsert. */
+    public List<PendingSalvageFile> listPendingFiles() {
+        return listFileNames()
+                .filter(name -> name.endsWith(PendingSalvageFile.SUFFIX))
+                .sorted()
+                .map(name -> new PendingSalvageFile(directory.resolve(name)))
+                .toList();
+    }
+
+    private Stream<String> listFileNames() {
+        return Stream.ofNullable(directory.toFile().list()).flatMap(Stream::of);
+    }
+
+    /** A gzip file that appears in the directory once it is complete. Concatenated members form one valid file. */
+    private final class PartialFile {
+        private final String name;
+        private long sizeBytes;
+
+        PartialFile(String name) {
+            this.name = name;
+        }
+
+        void appendMember(Stream<byte[]> chunks) throws IOException {
+            var bytes = new ByteArrayOutputStream();
+            try (var member = new GZIPOutputStream(bytes)) {
+                for (byte[] chunk : chunks.toList()) {
+                    member.write(chunk);
+                }
+            }
+            try (var file = openFile()) {
+                file.seek(sizeBytes);
+                file.write(bytes.toByteArray());
+            }
+            sizeBytes += bytes.size();
+        }
+
+        void publishUnlessEmpty() throws IOException {
+            if (sizeBytes > 0) {
+                try (var file = openFile()) {
+                    file.getFD().sync();
+                }
+                Files.move(partialDirectory.resolve(name), directory.resolve(name));
             }
         }
-        return bytes.toByteArray();
+
+        private RandomAccessFile openFile() throws IOException {
+            return new RandomAccessFile(partialDirectory.resolve(name).toFile(), "rw");
+        }
     }
 
-    private final class JsonLinesFile implements SalvageFile {
-        private final String name;
+    private final class ReplicaFiles implements SalvageFile {
         private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
-        // Only the executor's thread uses these.
+        // Only the executor's thread changes these.
+        private final PartialFile jsonFile;
+        private final PartialFile pendingFile;
         private final Set<Key> firstKeys = new LinkedHashSet<>();
-        private long sizeBytes;
         private long writeCount;
+        private long conflictCount;
 
-        JsonLinesFile(String name) {
-            this.name = name;
+        ReplicaFiles(String baseName) {
+            jsonFile = new PartialFile(baseName + FILE_SUFFIX);
+            pendingFile = new PartialFile(baseName + PendingSalvageFile.SUFFIX);
             addStep(() -> {
                 Directories.createDirectories(partialDirectory);
                 Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-                appendMember(List.of());
             });
         }
 
         @Override
-        public void appendWrites(List<Mutation> writes) {
-            long byteCount = writes.stream().mapToLong(Mutation::getSizeBytes).sum();
+        public void appendItems(List<SalvagedItem> items) {
+            long byteCount =
+                    items.stream().mapToLong(SalvagedItem::getSizeBytes).sum();
             queuedBytes.addAndGet(byteCount);
-            addStep(() -> appendMember(writes));
+            addStep(() -> pendingFile.appendMember(items.stream().flatMap(PendingSalvageFile::encodeItem)));
+            addStep(() -> appendJsonLines(items));
             lastStep = lastStep.whenComplete((_, _) -> queuedBytes.addAndGet(-byteCount));
         }
 
         @Override
         public Future<?> completeFile(long unreadableCount) {
-            addStep(() -> {
-                try (var file = openFile()) {
-                    file.getFD().sync();
-                }
-                Files.move(partialDirectory.resolve(name), directory.resolve(name));
-            });
+            if (unreadableCount > 0) {
+                // The file raises the alert.
+                addStep(() -> jsonFile.appendMember(Stream.empty()));
+            }
+            addStep(jsonFile::publishUnlessEmpty);
+            addStep(pendingFile::publishUnlessEmpty);
             addStep(() -> Directories.syncDirectory(directory));
             return lastStep.thenRun(() -> LOG.warn(
-                    "saved the unshipped writes of a replica that a recovery discards: file={}, write_count={}, unreadable_count={}, first_keys={}",
-                    directory.resolve(name),
+                    "saved the writes and conflict records of a replica that a recovery discards: file={}, write_count={}, conflict_count={}, unreadable_count={}, first_keys={}",
+                    directory.resolve(pendingFile.name),
                     writeCount,
+                    conflictCount,
                     unreadableCount,
                     ApiJson.MAPPER.valueToTree(
                             firstKeys.stream().map(Key::toString).toList())));
         }
 
-        private void appendMember(List<Mutation> writes) throws IOException {
-            byte[] member = encodeMember(writes);
-            try (var file = openFile()) {
-                file.seek(sizeBytes);
-                file.write(member);
+        private void appendJsonLines(List<SalvagedItem> items) throws IOException {
+            List<Mutation> writes = items.stream()
+                    .filter(SalvagedItem.Write.class::isInstance)
+                    .map(item -> ((SalvagedItem.Write) item).mutation())
+                    .toList();
+            if (!writes.isEmpty()) {
+                jsonFile.appendMember(writes.stream()
+                        .flatMap(write -> Stream.of(ApiJson.toBytes(toSalvagedWriteJson(write)), new byte[] {'\n'})));
             }
-            sizeBytes += member.length;
             writeCount += writes.size();
+            conflictCount += items.size() - writes.size();
             writes.stream()
                     .takeWhile(_ -> firstKeys.size() < MAX_LOGGED_KEYS)
                     .forEach(write -> firstKeys.add(write.key()));
-        }
-
-        private RandomAccessFile openFile() throws IOException {
-            return new RandomAccessFile(partialDirectory.resolve(name).toFile(), "rw");
         }
 
         /** Runs {@code step} after the earlier ones have succeeded, and repeats it while the disk is full. */

@@ -97,7 +97,7 @@ class OpenApiTest {
         assertThat(HttpApi.createRoutes(
                         services,
                         Gateways.createGateways(services),
-                        new MembershipService(services, ClusterVersion.createLatest())))
+                        new MembershipService(services, ClusterVersion.createLatest(), List.of())))
                 .map(route -> new Operation(
                         toLowerCase(route.method()),
                         route.pathTemplate(),

@@ -52,7 +52,7 @@ record ConflictDecoder(AppliedState state) {
         return conflicts;
     }
 
-    private WinnerContent decodeWinner(byte @Nullable [] value) {
+    WinnerContent decodeWinner(byte @Nullable [] value) {
         var winner = WinnerRows.decodeContent(value);
         return new WinnerContent(winner.state(), state.getBodyDecoder().decodeContent(winner.content()));
     }

@@ -10,6 +10,7 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Adds records to the conflict log, in the same Raft entry as the decision that they record. */
@@ -59,11 +60,37 @@ public final class ConflictWriter {
 
     /** Adds a record whose ID the log does not hold yet. From cluster version 2, adds its winner's content too. */
     public void addRecord(ConflictRecord conflict) {
+        insertRecord(conflict, sequence -> winners.addReference(conflict.key(), conflict.winnerVersion(), sequence));
+    }
+
+    /** Adds a discarded replica's record with its own winner, unless the log holds it. Requires cluster version 2. */
+    public void reinsertRecord(ConflictRecord conflict) {
+        byte[] value = state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(conflict.key(), conflict.loserVersion()));
+        if (value == null) {
+            // With its old time, the purge after an earlier export would remove a record that the export lacks.
+            insertRecord(
+                    conflict.withDetectedMillis(state.getContext().getWallMillis()),
+                    sequence -> storeWinner(conflict.winnerContent(), sequence));
+        } else if (conflict.bodyState() == ConflictRecord.BodyState.PRESENT
+                && StoredConflict.decode(value).conflict().bodyState() == ConflictRecord.BodyState.DISCARDED) {
+            completeRecord(conflict.key(), conflict.loserVersion(), conflict.loserContent());
+        }
+    }
+
+    private WinnerStore.Reference storeWinner(WinnerContent winner, long sequence) {
+        if (winner.state() != WinnerContent.State.PRESENT) {
+            return new WinnerStore.Reference(winner.state(), ConflictReferences.NO_WINNER_ID);
+        }
+        winners.putContent(WinnerRows.encodeContentKey(sequence), winner);
+        return new WinnerStore.Reference(winner.state(), sequence);
+    }
+
+    private void insertRecord(ConflictRecord conflict, LongFunction<WinnerStore.Reference> winnerWriter) {
         byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
         long sequence = state.incrementSequence(HeaderField.CONFLICTS_LOST);
         ages.registerRecord(sequence, conflict.detectedMillis());
         var stored = winners.isEnabled()
-                ? addReferences(id, conflict, sequence)
+                ? addReferences(id, conflict, sequence, winnerWriter.apply(sequence))
                 : new StoredConflict(conflict, ConflictReferences.NONE);
         state.putRecord(Table.CONFLICTS, id, stored.encode());
         state.putRecord(
@@ -94,8 +121,8 @@ public final class ConflictWriter {
         }
     }
 
-    private StoredConflict addReferences(byte[] id, ConflictRecord conflict, long sequence) {
-        var winner = winners.addReference(conflict.key(), conflict.winnerVersion(), sequence);
+    private StoredConflict addReferences(
+            byte[] id, ConflictRecord conflict, long sequence, WinnerStore.Reference winner) {
         state.putRecord(Table.CONFLICTS_BY_SEQUENCE, ConflictKeys.encodeSequenceKey(sequence), id);
         if (state.getValue(HeaderField.FIRST_INDEXED_CONFLICT) == 0) {
             state.setValue(HeaderField.FIRST_INDEXED_CONFLICT, sequence);

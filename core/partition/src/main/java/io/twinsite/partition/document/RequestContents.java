@@ -12,11 +12,11 @@ import io.twinsite.partition.api.Update;
 import java.util.Locale;
 
 /** Describes a write that has no resulting content, for {@link ConflictRecord.BodyState#NOT_EVALUATED}. */
-final class RequestContents {
+public final class RequestContents {
     private RequestContents() {}
 
     /** Returns the request as JSON, with the user attributes that it sets. {@code error} says why it has no result. */
-    static Content createContent(Update update, String error) {
+    public static Content createContent(Update update, String error) {
         ObjectNode request = JsonNodeFactory.instance.objectNode().put("error", error);
         ArrayNode operations = request.putArray("operations");
         for (AttributeEdit edit : update.listAttributeEdits()) {

@@ -187,7 +187,10 @@ public final class MutationResolver {
     }
 
     private void recordLoser(Mutation write, DocumentMetadata winner, Reason reason) {
-        if ((reason == Reason.RECOVERY || hasSourceRegressed()) && conflicts.hasRecord(write.key(), write.version())) {
+        boolean mayHaveRecord = reason == Reason.RECOVERY
+                || hasSourceRegressed()
+                || write.version().timestamp() <= state.getValue(HeaderField.REINSERTED_TIMESTAMP);
+        if (mayHaveRecord && conflicts.hasRecord(write.key(), write.version())) {
             return;
         }
         BodyState bodyState = switch (write.kind()) {

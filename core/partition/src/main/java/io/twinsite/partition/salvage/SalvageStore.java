@@ -1,20 +1,19 @@
 package io.twinsite.partition.salvage;
 
-import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.SalvagedItem;
 import java.util.List;
 import java.util.concurrent.Future;
 
-/** Keeps a node's salvaged writes until an operator removes them. No method waits for I/O. */
+/** Keeps a node's salvaged items until their partitions have reinserted them. No method waits for I/O. */
 public interface SalvageStore {
     /** Returns false while too many writes wait to be stored. */
     boolean hasQueueSpace();
 
     SalvageFile createFile(int partition);
 
-    /** The writes of one replica, in stream order. */
+    /** The items of one replica: its unshipped writes in stream order, its queues, and its conflict records. */
     interface SalvageFile {
-        /** The bodies are not compressed. */
-        void appendWrites(List<Mutation> writes);
+        void appendItems(List<SalvagedItem> items);
 
         /** Makes the file durable. {@code unreadableCount} counts the damaged records, which may have been writes. */
         Future<?> completeFile(long unreadableCount);

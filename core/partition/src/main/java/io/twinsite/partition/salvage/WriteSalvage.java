@@ -1,7 +1,10 @@
 package io.twinsite.partition.salvage;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.compression.BodyDictionary;
+import io.twinsite.partition.conflict.ConflictSalvage;
+import io.twinsite.partition.lock.QueueSalvage;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.EntryCodec;
@@ -13,14 +16,15 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.TableRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves the writes in a replica's backlog and in its unapplied entries. Its other writes have reached the other site,
- * from which the merge after a recovery takes them.
+ * Saves a replica's backlog, lock queues and conflict records, with those of its unapplied entries. Its other writes have
+ * reached the other site, from which the merge after a recovery takes them.
  */
 public final class WriteSalvage implements Salvage {
     private static final int BATCH_BYTES = 64 << 10;
@@ -32,6 +36,9 @@ public final class WriteSalvage implements Salvage {
     private final long lastBacklogSequence;
     private final EntryFragments fragments = new EntryFragments();
     private final PendingLoads loads = new PendingLoads();
+    private final TableSalvage queues;
+    private final TableSalvage conflicts;
+    private final TableSalvage winners;
     private long nextSequence;
     private long shippedSequence;
     private long firstUnreadableSequence = Long.MAX_VALUE;
@@ -43,6 +50,9 @@ public final class WriteSalvage implements Salvage {
     public WriteSalvage(AppliedState state, SalvageStore store) {
         this.state = state;
         this.store = store;
+        this.queues = new TableSalvage(state, Table.QUEUES);
+        this.conflicts = new TableSalvage(state, Table.CONFLICTS);
+        this.winners = new TableSalvage(state, Table.CONFLICT_WINNERS);
         this.backlog = state.getStorage().getMutationLog();
         this.shippedSequence = state.getHeader().getValue(HeaderField.TRIMMED_SEQUENCE);
         this.lastBacklogSequence = backlog.getLastSequence();
@@ -58,9 +68,7 @@ public final class WriteSalvage implements Salvage {
 
     @Override
     public boolean prepareForEntry() {
-        for (int readCount = 0;
-                readCount < MAX_READS_PER_CALL && store.hasQueueSpace() && !loads.isLoading();
-                readCount++) {
+        for (int readCount = 0; canRead(readCount); readCount++) {
             nextSequence = Math.max(nextSequence, Math.max(shippedSequence + 1, backlog.getFirstSequence()));
             if (nextSequence > Math.min(lastBacklogSequence, backlog.getLastSequence())) {
                 return hasSlot || state.getContext().getSalvageSlots().isAvailable();
@@ -83,6 +91,7 @@ public final class WriteSalvage implements Salvage {
         }
         List<Effect> effects = EntryCodec.readEffects(entry);
         effects.forEach(this::registerDictionary);
+        List.of(queues, conflicts, winners).forEach(table -> effects.forEach(table::applyEffect));
         saveWrites(effects.stream()
                 .filter(Effect.LocalWrite.class::isInstance)
                 .map(effect -> ((Effect.LocalWrite) effect).toMutation())
@@ -95,11 +104,15 @@ public final class WriteSalvage implements Salvage {
     public boolean tryFinish() {
         fragments.clear();
         setHasSlot(false);
-        if (file == null && unreadableCount == 0) {
+        if (!saveTables()) {
+            return false;
+        }
+        long totalUnreadableCount = unreadableCount + queues.getUnreadableCount() + conflicts.getUnreadableCount();
+        if (file == null && totalUnreadableCount == 0) {
             return true;
         }
         if (completion == null) {
-            completion = openFile().completeFile(unreadableCount);
+            completion = openFile().completeFile(totalUnreadableCount);
         }
         if (completion.state() == Future.State.FAILED) {
             throw StorageException.wrapFailure(
@@ -116,6 +129,31 @@ public final class WriteSalvage implements Salvage {
             state.getContext().getSalvageSlots().release(1);
         }
         hasSlot = needsSlot;
+    }
+
+    /** Returns whether no row remains. */
+    private boolean saveTables() {
+        for (int readCount = 0; canRead(readCount) && !conflicts.isComplete(); readCount++) {
+            saveItems(
+                    queues.isComplete()
+                            ? conflicts.readItems(
+                                    loads, rows -> ConflictSalvage.decodeRows(state, rows, winners::findUnappliedValue))
+                            : queues.readItems(
+                                    loads,
+                                    rows -> rows.stream()
+                                            .map(this::decodeQueueRow)
+                                            .toList()));
+        }
+        return conflicts.isComplete();
+    }
+
+    private boolean canRead(int readCount) {
+        return readCount < MAX_READS_PER_CALL && store.hasQueueSpace() && !loads.isLoading();
+    }
+
+    private SalvagedItem decodeQueueRow(TableRecord row) {
+        var write = QueueSalvage.decodeRow(row, state.getContext().getSite());
+        return new SalvagedItem.Write(decodeBody(write.mutation()), write.seenTimestamp(), false);
     }
 
     private void saveBacklogBatch() {
@@ -157,8 +195,19 @@ public final class WriteSalvage implements Salvage {
     }
 
     private void saveWrites(List<Mutation> writes) {
-        if (!writes.isEmpty()) {
-            openFile().appendWrites(writes.stream().map(this::decodeBody).toList());
+        saveItems(writes.stream()
+                .<SalvagedItem>map(write -> new SalvagedItem.Write(decodeBody(write), 0, false))
+                .toList());
+    }
+
+    // A queue also holds purge markers and the entries of a merge, which the next merge replaces.
+    private void saveItems(List<SalvagedItem> items) {
+        var savedItems = items.stream()
+                .filter(item -> !(item instanceof SalvagedItem.Write write)
+                        || write.mutation().kind().isWrite())
+                .toList();
+        if (!savedItems.isEmpty()) {
+            openFile().appendItems(savedItems);
         }
     }
 

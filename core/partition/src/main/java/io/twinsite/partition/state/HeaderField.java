@@ -152,7 +152,10 @@ public sealed interface HeaderField {
     /** The ID of the latest feed epoch, or 0 if there is none. From cluster version 3, like the previous field. */
     Identifier FEED_EPOCH_ID = new Identifier(51);
 
-    int FIELD_COUNT = 52;
+    /** The highest loser among the conflict records from discarded replicas. From cluster version 3. */
+    Timestamp REINSERTED_TIMESTAMP = new Timestamp(52);
+
+    int FIELD_COUNT = 53;
 
     int index();
 

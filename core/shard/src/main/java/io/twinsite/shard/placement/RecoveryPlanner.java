@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,18 @@ public final class RecoveryPlanner {
         return IntStream.range(0, replicas.getPartitionCount())
                 .filter(partition -> isBlocked(replicas, partition) && !isRepairRunning(replicas, partition))
                 .mapToObj(partition -> createOrder(replicas, partition, rackOfNode))
+                .toList();
+    }
+
+    /** Returns one order for each of {@code partitions} of whose history no reporting node knows, which can lose nothing. */
+    public static List<PlacementOrder> planEmptyStart(
+            SiteReplicas replicas, Set<Integer> partitions, IntFunction<String> rackOfNode) {
+        return partitions.stream()
+                .sorted()
+                .filter(partition -> replicas.getReplicas(partition).stream()
+                        .map(SiteReplicas.Replica::status)
+                        .allMatch(status -> status.historyId() == 0 && !status.hasData() && status.damage() == null))
+                .map(partition -> createOrder(replicas, partition, rackOfNode))
                 .toList();
     }
 

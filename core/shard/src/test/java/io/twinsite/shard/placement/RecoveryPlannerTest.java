@@ -7,6 +7,7 @@ import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,22 @@ final class RecoveryPlannerTest {
 
         assertThat(planRecovery(empty, survivor, empty))
                 .containsExactly(new PlacementOrder(PlacementOrder.Action.FORCE_RECOVERY, 0, 2, MEMBERSHIP, 0));
+    }
+
+    @Test
+    void startsPartitionWithoutRemovedInitialMemberOnlyIfNoNodeKnowsItsHistory() {
+        GroupStatus empty = createStatus(0, 0, 0, BlockedCause.AWAITING_REPORTS);
+
+        assertThat(planEmptyStart(empty, empty))
+                .extracting(order -> order.membership().voters())
+                .containsExactly(List.of(2, 3));
+        assertThat(planEmptyStart(empty, createStatus(HISTORY_ID, 5, 0, BlockedCause.AWAITING_REPORTS)))
+                .isEmpty();
+    }
+
+    private static List<PlacementOrder> planEmptyStart(GroupStatus second, GroupStatus third) {
+        var replicas = new SiteReplicas(1, new TreeMap<>(Map.of(2, List.of(second), 3, List.of(third))));
+        return RecoveryPlanner.planEmptyStart(replicas, Set.of(0), String::valueOf);
     }
 
     @Test

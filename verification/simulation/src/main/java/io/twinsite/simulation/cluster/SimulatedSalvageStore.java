@@ -1,6 +1,7 @@
 package io.twinsite.simulation.cluster;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.salvage.SalvageStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,14 +14,22 @@ public final class SimulatedSalvageStore implements SalvageStore {
     private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(100);
 
     private final Scheduler scheduler;
-    private final List<Mutation> durableWrites = new ArrayList<>();
+    private final List<List<SalvagedItem>> durableFiles = new ArrayList<>();
 
     SimulatedSalvageStore(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     public List<Mutation> listWrites() {
-        return List.copyOf(durableWrites);
+        return durableFiles.stream()
+                .flatMap(List::stream)
+                .filter(SalvagedItem.Write.class::isInstance)
+                .map(item -> ((SalvagedItem.Write) item).mutation())
+                .toList();
+    }
+
+    public List<List<SalvagedItem>> listFiles() {
+        return List.copyOf(durableFiles);
     }
 
     @Override
@@ -30,19 +39,18 @@ public final class SimulatedSalvageStore implements SalvageStore {
 
     @Override
     public SalvageFile createFile(int partition) {
-        var pendingWrites = new ArrayList<Mutation>();
+        var pendingItems = new ArrayList<SalvagedItem>();
         return new SalvageFile() {
             @Override
-            public void appendWrites(List<Mutation> writes) {
-                pendingWrites.addAll(writes);
+            public void appendItems(List<SalvagedItem> items) {
+                pendingItems.addAll(items);
             }
 
             @Override
             public Future<?> completeFile(long unreadableCount) {
                 var completion = new CompletableFuture<Boolean>();
-                scheduler.addCoverage("recovery.salvaged_writes", pendingWrites.size());
-                scheduler.scheduleWithin(
-                        MAX_SYNC_DELAY, () -> completion.complete(durableWrites.addAll(pendingWrites)));
+                scheduler.addCoverage("recovery.salvaged_writes", pendingItems.size());
+                scheduler.scheduleWithin(MAX_SYNC_DELAY, () -> completion.complete(durableFiles.add(pendingItems)));
                 return completion;
             }
         };

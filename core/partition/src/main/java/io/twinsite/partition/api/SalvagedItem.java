@@ -1,0 +1,82 @@
+package io.twinsite.partition.api;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Key;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Mutation;
+
+/** A write or conflict record of a discarded replica, with uncompressed bodies. Its encoding is a disk and wire format. */
+public sealed interface SalvagedItem {
+    Key getKey();
+
+    int getSizeBytes();
+
+    byte[] encode();
+
+    static SalvagedItem decode(byte[] bytes) {
+        var reader = new ByteReader(bytes);
+        int code = reader.readByte();
+        return switch (code) {
+            case Write.CODE -> new Write(Mutation.readFrom(reader), reader.readLong(), reader.readBoolean());
+            case Conflict.CODE -> new Conflict(ConflictRecord.readFrom(reader));
+            default -> throw new MalformedDataException("unknown salvaged item: code=" + code);
+        };
+    }
+
+    /**
+     * An unshipped or queued write. A queued request that depends on its document is a {@code DISCARDED} mutation, with the
+     * content of {@link ConflictRecord.BodyState#NOT_EVALUATED}.
+     *
+     * @param seenTimestamp the write replaces versions up to this timestamp without a conflict
+     * @param hasSuccessor whether a later write of the same replica replaces this one
+     */
+    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor) implements SalvagedItem {
+        private static final int CODE = 1;
+
+        @Override
+        public Key getKey() {
+            return mutation.key();
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return mutation.getSizeBytes();
+        }
+
+        @Override
+        public byte[] encode() {
+            var writer = new ByteWriter();
+            writer.writeByte(CODE);
+            mutation.writeTo(writer);
+            writer.writeLong(seenTimestamp);
+            writer.writeBoolean(hasSuccessor);
+            return writer.toByteArray();
+        }
+    }
+
+    /** A conflict record with its winner's content. */
+    record Conflict(ConflictRecord conflict) implements SalvagedItem {
+        private static final int CODE = 2;
+        private static final int METADATA_BYTES = 64;
+
+        @Override
+        public Key getKey() {
+            return conflict.key();
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return METADATA_BYTES + getKey().getBytes().length + conflict.getContentBytes();
+        }
+
+        @Override
+        public byte[] encode() {
+            var writer = new ByteWriter();
+            writer.writeByte(CODE);
+            conflict.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+}

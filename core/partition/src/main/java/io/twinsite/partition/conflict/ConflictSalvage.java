@@ -1,0 +1,35 @@
+package io.twinsite.partition.conflict;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.storage.TableRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a discarded replica's conflict table into salvaged items. */
+public final class ConflictSalvage {
+    private ConflictSalvage() {}
+
+    /** Decodes a non-empty prefix of {@code rows}. {@code unappliedWinners} finds winner rows that are only in the log. */
+    public static List<SalvagedItem> decodeRows(
+            AppliedState state, List<TableRecord> rows, Function<byte[], byte @Nullable []> unappliedWinners) {
+        var decoder = new ConflictDecoder(state);
+        var records =
+                rows.stream().map(row -> StoredConflict.decode(row.value())).toList();
+        var items = new ArrayList<SalvagedItem>();
+        for (ConflictRecord conflict : decoder.decodeRecords(records)) {
+            long winnerId = records.get(items.size()).references().winnerId();
+            byte[] winnerRow = unappliedWinners.apply(WinnerRows.encodeContentKey(winnerId));
+            var winner = winnerRow == null ? conflict.winnerContent() : decoder.decodeWinner(winnerRow);
+            // The other site keeps a pending body only for the history that requested it.
+            var bodyState = conflict.bodyState() == ConflictRecord.BodyState.PENDING
+                    ? ConflictRecord.BodyState.DISCARDED
+                    : conflict.bodyState();
+            items.add(new SalvagedItem.Conflict(conflict.withContents(bodyState, conflict.loserContent(), winner)));
+        }
+        return items;
+    }
+}

@@ -1,0 +1,123 @@
+package io.twinsite.partition.document;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.ConflictRecord.BodyState;
+import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.conflict.ConflictWriter;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.HeaderField;
+
+/**
+ * Resolves a discarded replica's write by its version: it lands, is logged, or is already part of this history. Resolving
+ * it again never changes a document. Requires that no merge is running, so that the vectors cover every shipped write.
+ */
+public final class SalvagedWriteResolver {
+    private final LeaderState state;
+    private final DocumentWriter documents;
+    private final PartitionClock clock;
+    private final ConflictWriter conflicts;
+
+    public SalvagedWriteResolver(
+            LeaderState state, DocumentWriter documents, PartitionClock clock, ConflictWriter conflicts) {
+        this.state = state;
+        this.documents = documents;
+        this.clock = clock;
+        this.conflicts = conflicts;
+    }
+
+    public void resolveWrite(SalvagedItem.Write item) {
+        Mutation write = item.mutation();
+        Version version = write.version();
+        DocumentMetadata current = documents.getMetadata(write.key());
+        if (version.site() != state.getContext().getSite()) {
+            // The stream or the merge has delivered the other site's winners, but a merge omits replaced versions.
+            if (current.vector().coversVersion(version) && current.version().site() != version.site()) {
+                recordLoser(write, current.version(), current.vector());
+            }
+            return;
+        }
+        long latestTimestamp = current.vector().getEntry(version.site());
+        boolean isReplaced = latestTimestamp > version.timestamp()
+                || (current.version().equals(Version.NONE)
+                        && version.timestamp() <= documents.getTimestampFloor(current));
+        if (latestTimestamp == version.timestamp() || (isReplaced && (item.hasSuccessor() || isRetained(version)))) {
+            return;
+        }
+        // A write that this history lacks although it is complete up to that time may never have committed.
+        boolean isWinner = !isReplaced && version.isNewerThan(current.version()) && !isRetained(version);
+        if (isWinner && !write.kind().isBodyOmitted()) {
+            applyWrite(item, current);
+        } else if (!isWinner || !item.hasSuccessor()) {
+            recordLoser(write, current.version(), current.vector());
+        }
+    }
+
+    private boolean isRetained(Version version) {
+        return version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
+    }
+
+    private void applyWrite(SalvagedItem.Write item, DocumentMetadata current) {
+        Mutation write = item.mutation();
+        if (conflicts.hasRecord(write.key(), write.version())) {
+            return;
+        }
+        Mutation displaced = hasSeenVersion(item, current.version()) ? null : readCurrentVersion(write, current);
+        if (!clock.observeTimestamp(write.version().timestamp())) {
+            state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
+        }
+        Content content = write.kind().isTombstone() ? null : write.content();
+        var winner = documents.writeLocal(write.key(), current, write.version(), content, current.localAttributes());
+        if (displaced != null) {
+            recordLoser(displaced, winner.version(), winner.vector());
+        }
+    }
+
+    private boolean hasSeenVersion(SalvagedItem.Write item, Version version) {
+        if (version.timestamp() <= item.seenTimestamp()) {
+            return true;
+        }
+        return version.site() == state.getContext().getSite()
+                ? isRetained(version)
+                : item.mutation().vector().coversVersion(version);
+    }
+
+    private Mutation readCurrentVersion(Mutation write, DocumentMetadata current) {
+        Content content = current.deleted() ? null : state.findContent(write.key());
+        var liveKind = content == null ? Mutation.Kind.DISCARDED : Mutation.Kind.PUT;
+        return new Mutation(
+                Mutation.NO_SEQUENCE,
+                current.deleted() ? Mutation.Kind.DELETE : liveKind,
+                write.key(),
+                current.version(),
+                current.vector(),
+                content == null ? Content.EMPTY : content,
+                0);
+    }
+
+    private void recordLoser(Mutation loser, Version winnerVersion, VersionVector winnerVector) {
+        if (conflicts.hasRecord(loser.key(), loser.version())) {
+            return;
+        }
+        var omittedState = loser.content().body().length == 0 ? BodyState.DISCARDED : BodyState.NOT_EVALUATED;
+        conflicts.addRecord(new ConflictRecord(
+                loser.key(),
+                state.getContext().getSite(),
+                state.getContext().getWallMillis(),
+                loser.version(),
+                loser.vector(),
+                loser.kind().isTombstone(),
+                loser.kind().isBodyOmitted() ? omittedState : BodyState.PRESENT,
+                loser.content(),
+                ConflictRecord.Reason.RECOVERY,
+                winnerVersion,
+                winnerVector,
+                WinnerContent.NOT_RECORDED));
+    }
+}

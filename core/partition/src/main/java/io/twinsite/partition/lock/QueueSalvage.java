@@ -1,0 +1,48 @@
+package io.twinsite.partition.lock;
+
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.document.RequestContents;
+import io.twinsite.storage.TableRecord;
+
+/** Turns the rows of a discarded replica's lock queues into salvaged writes. */
+public final class QueueSalvage {
+    private QueueSalvage() {}
+
+    /** A local write gets its arrival time as its version. */
+    public static SalvagedItem.Write decodeRow(TableRecord row, Site site) {
+        Key key = Key.readFrom(new ByteReader(row.key()));
+        Mutation mutation = switch (DeferredWriteCodec.decodeValue(key, row.value())) {
+            case DeferredWrite.Replicated replicated -> replicated.mutation();
+            case DeferredWrite.Local local -> createMutation(local, site);
+        };
+        return new SalvagedItem.Write(mutation, mutation.version().timestamp(), false);
+    }
+
+    private static Mutation createMutation(DeferredWrite.Local local, Site site) {
+        var write = local.write();
+        Mutation.Kind kind;
+        Content content;
+        if (write.update() instanceof Update.Put put && write.condition().equals(Condition.NONE)) {
+            kind = Mutation.Kind.PUT;
+            content = Content.ofRaw(put.flags(), put.body());
+        } else if (local.isDelete() && write.condition().kind() != Condition.Kind.CAS) {
+            kind = Mutation.Kind.DELETE;
+            content = Content.EMPTY;
+        } else {
+            kind = Mutation.Kind.DISCARDED;
+            content = RequestContents.createContent(write.update(), "a recovery discarded the write's queue");
+        }
+        var version = new Version(local.arrivalTimestamp(), site);
+        return new Mutation(
+                Mutation.NO_SEQUENCE, kind, write.key(), version, VersionVector.EMPTY.withVersion(version), content, 0);
+    }
+}

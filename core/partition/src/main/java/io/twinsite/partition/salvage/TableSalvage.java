@@ -1,0 +1,112 @@
+package io.twinsite.partition.salvage;
+
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.Table;
+import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.PendingLoads;
+import io.twinsite.storage.TableRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a table as it would be after a replica's unapplied entries, without waiting for the disk. */
+final class TableSalvage {
+    private static final int PAGE_ROW_COUNT = 256;
+    private static final int PAGE_BYTES = 64 << 10;
+
+    private final AppliedState state;
+    private final Table table;
+    private final NavigableMap<byte[], Effect.SetRecord> unappliedRows = new TreeMap<>(Arrays::compareUnsigned);
+    private byte[] nextKey = {};
+    private int maxRowCount = PAGE_ROW_COUNT;
+    private boolean areStoredRowsRead;
+    private boolean isComplete;
+    private long unreadableCount;
+
+    TableSalvage(AppliedState state, Table table) {
+        this.state = state;
+        this.table = table;
+    }
+
+    void applyEffect(Effect effect) {
+        if (effect instanceof Effect.SetRecord row && row.tableId() == table.getId()) {
+            unappliedRows.put(row.key(), row);
+        }
+    }
+
+    byte @Nullable [] findUnappliedValue(byte[] key) {
+        var row = unappliedRows.get(key);
+        return row == null ? null : row.value();
+    }
+
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    long getUnreadableCount() {
+        return unreadableCount;
+    }
+
+    /** Returns the next items, if any are loaded. {@code decoder} returns one for each row of a non-empty prefix. */
+    List<SalvagedItem> readItems(PendingLoads loads, Function<List<TableRecord>, List<SalvagedItem>> decoder) {
+        var items = loads.tryRead(state.getContext().getStorage(), () -> {
+            List<TableRecord> rows = areStoredRowsRead ? readUnappliedRows() : readStoredRows();
+            return rows.isEmpty() ? List.<SalvagedItem>of() : decodeRows(rows, decoder);
+        });
+        return items == null ? List.of() : items;
+    }
+
+    private List<SalvagedItem> decodeRows(
+            List<TableRecord> rows, Function<List<TableRecord>, List<SalvagedItem>> decoder) {
+        try {
+            List<SalvagedItem> items = decoder.apply(rows);
+            nextKey = rows.get(items.size() - 1).getSuccessorKey();
+            return items;
+        } catch (CorruptionException _) {
+            if (rows.size() == 1) {
+                nextKey = rows.getFirst().getSuccessorKey();
+                unreadableCount++;
+            }
+            maxRowCount = rows.size() == 1 ? PAGE_ROW_COUNT : 1;
+            return List.of();
+        }
+    }
+
+    private List<TableRecord> readStoredRows() {
+        List<TableRecord> page = List.of();
+        try {
+            page = state.getTable(table).scanRecords(nextKey, null, maxRowCount, PAGE_BYTES);
+        } catch (CorruptionException _) {
+            unreadableCount++;
+        }
+        var rows = new ArrayList<>(page);
+        rows.removeIf(row -> unappliedRows.containsKey(row.key()));
+        if (rows.isEmpty()) {
+            areStoredRowsRead = page.isEmpty();
+            nextKey = page.isEmpty() ? new byte[0] : page.getLast().getSuccessorKey();
+        }
+        return rows;
+    }
+
+    private List<TableRecord> readUnappliedRows() {
+        var rows = new ArrayList<TableRecord>();
+        long sizeBytes = 0;
+        for (Effect.SetRecord row : unappliedRows.tailMap(nextKey).values()) {
+            if (rows.size() == maxRowCount || sizeBytes >= PAGE_BYTES) {
+                break;
+            }
+            if (row.value() != null) {
+                rows.add(new TableRecord(row.key(), row.value()));
+                sizeBytes += row.value().length;
+            }
+        }
+        isComplete = rows.isEmpty();
+        return rows;
+    }
+}

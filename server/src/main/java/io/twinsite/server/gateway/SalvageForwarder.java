@@ -1,0 +1,161 @@
+package io.twinsite.server.gateway;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
+import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.salvage.WriteOrder;
+import io.twinsite.server.gateway.LeaderRouter.Policy;
+import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.node.PendingSalvageFile;
+import io.twinsite.shard.space.SpaceLevel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the items of this node's discarded replicas to their partitions' leaders, and deletes each completed file. */
+public final class SalvageForwarder {
+    private static final Logger LOG = LoggerFactory.getLogger(SalvageForwarder.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Policy POLICY = new Policy(Duration.ofMillis(200), Duration.ofSeconds(60), true);
+    private static final int MAX_BATCH_ITEM_COUNT = 32;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    private final NodeServices services;
+    private final LeaderRouter router;
+    private final LocalReplicas replicas;
+    private final Procedure<Key, Boolean> readyProcedure;
+    private final Procedure<Batch, Integer> reinsertProcedure;
+    private final Map<PendingSalvageFile, Transfer> transfers = new HashMap<>();
+
+    record Batch(List<byte[]> items) {}
+
+    public SalvageForwarder(NodeServices services, Gateways gateways) {
+        this.services = services;
+        this.router = gateways.router();
+        this.replicas = gateways.replicas();
+        readyProcedure = new Procedure<>(
+                services,
+                "salvage.ready",
+                Key.class,
+                Boolean.class,
+                key -> hasDiskSpace() && replicas.visitLeader(router.getPartition(key), Partition::canReinsertItems));
+        reinsertProcedure =
+                new Procedure<>(services, "salvage.reinsert", Batch.class, Integer.class, this::reinsertLocally);
+    }
+
+    public void startForwarding() {
+        Thread.ofPlatform().name("salvage-forwarder").daemon().start(() -> {
+            while (true) {
+                Blocking.sleepFor(POLL_INTERVAL);
+                if (services.storage().getClusterVersion().isActive(ClusterVersion.V3)) {
+                    services.storage().getSalvage().listPendingFiles().forEach(this::forwardFile);
+                }
+            }
+        });
+    }
+
+    private void forwardFile(PendingSalvageFile file) {
+        Transfer transfer = transfers.computeIfAbsent(file, Transfer::new);
+        try {
+            if (transfer.isLeaderReady() && transfer.sendRemainingItems()) {
+                file.deleteFile();
+                transfers.remove(file);
+                LOG.info(
+                        "reinserted a discarded replica's items: file={}, item_count={}",
+                        file.path(),
+                        transfer.committedCount);
+            }
+        } catch (IOException | RuntimeException failure) {
+            if (Long.bitCount(++transfer.failureCount) == 1) {
+                LOG.warn(
+                        "cannot reinsert a discarded replica's items yet: file={}, cause={}",
+                        file.path(),
+                        failure.toString());
+            }
+        }
+    }
+
+    private boolean hasDiskSpace() {
+        return services.storage().getDiskMonitor().getLevel() == SpaceLevel.AVAILABLE;
+    }
+
+    private int reinsertLocally(Batch batch) {
+        if (!hasDiskSpace()) {
+            return 0;
+        }
+        List<SalvagedItem> items =
+                batch.items().stream().map(SalvagedItem::decode).toList();
+        return Blocking.awaitResult(
+                replicas.visitLeader(router.getPartition(items.getFirst().getKey()), replica -> {
+                    var itemCount = new CompletableFuture<Integer>();
+                    replica.reinsertItems(items, itemCount::complete);
+                    return itemCount;
+                }));
+    }
+
+    /** The progress of one file. After a restart it begins again, which changes no document twice. */
+    private final class Transfer {
+        private final PendingSalvageFile file;
+        private long committedCount;
+        private long visitedCount;
+        private long failureCount;
+
+        Transfer(PendingSalvageFile file) {
+            this.file = file;
+        }
+
+        boolean isLeaderReady() {
+            var keys = new ArrayList<Key>();
+            boolean isEmpty = file.visitItems(item -> {
+                keys.add(item.getKey());
+                return false;
+            });
+            return isEmpty
+                    || router.callLeader(
+                            router.getLocalSite(), keys.getFirst(), readyProcedure, keys.getFirst(), POLICY);
+        }
+
+        /** Returns false if the leader has declined an item. */
+        boolean sendRemainingItems() {
+            var order = new WriteOrder(router.getLocalSite());
+            file.visitItems(item -> {
+                order.registerItem(item);
+                return true;
+            });
+            var batch = new ArrayList<SalvagedItem>();
+            visitedCount = 0;
+            return file.visitItems(item -> addItem(batch, order.annotateItem(item))) && sendBatch(batch);
+        }
+
+        private boolean addItem(List<SalvagedItem> batch, SalvagedItem item) {
+            if (++visitedCount > committedCount) {
+                batch.add(item);
+            }
+            boolean isFull = batch.size() == MAX_BATCH_ITEM_COUNT
+                    || batch.stream().mapToLong(SalvagedItem::getSizeBytes).sum() >= MAX_BATCH_BYTES;
+            return !isFull || sendBatch(batch);
+        }
+
+        private boolean sendBatch(List<SalvagedItem> batch) {
+            while (!batch.isEmpty()) {
+                var argument =
+                        new Batch(batch.stream().map(SalvagedItem::encode).toList());
+                int itemCount = router.callLeader(
+                        router.getLocalSite(), batch.getFirst().getKey(), reinsertProcedure, argument, POLICY);
+                if (itemCount == 0) {
+                    return false;
+                }
+                committedCount += itemCount;
+                batch.subList(0, itemCount).clear();
+            }
+            return true;
+        }
+    }
+}

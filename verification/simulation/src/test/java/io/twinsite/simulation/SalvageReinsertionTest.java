@@ -1,0 +1,191 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static io.twinsite.model.Site.WEST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Content;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ConflictFilter;
+import io.twinsite.partition.api.ConflictPage;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.salvage.WriteOrder;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that the writes and conflict records of replicas that a forced recovery discards return to the partition. */
+class SalvageReinsertionTest {
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS);
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+    private final GroupId group = cluster.getGroup(EAST, ScenarioCluster.createKey(0));
+    private final List<Key> keys = IntStream.range(0, 100)
+            .mapToObj(ScenarioCluster::createKey)
+            .filter(key -> cluster.getGroup(EAST, key).equals(group))
+            .toList();
+    private final SimulatedNode staleNode = cluster.getNodes(EAST).getLast();
+    private final List<SimulatedNode> currentNodes = cluster.getNodes(EAST).subList(0, 2);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsConflictRecordsAndQueuedWrites(boolean isFlushStalled) {
+        keys.subList(1, 3).forEach(key -> putBody(EAST, key, "1"));
+        stopStaleNode();
+        currentNodes.forEach(node -> node.getProcess().getEngineEnvironment().setFlushStalled(isFlushStalled));
+        Runnable healLink = scenario.cutLink();
+        putBody(WEST, keys.get(0), "loser");
+        putBody(EAST, keys.get(0), "winner");
+        healLink.run();
+        scenario.waitUntil(() -> !listConflicts().isEmpty());
+        putBody(EAST, keys.get(0), "later");
+        queueWrite(keys.get(1), new Update.Put(0, "queued".getBytes(UTF_8)));
+        queueWrite(keys.get(2), new Update.Increment(5, false, 0));
+
+        recoverOnStaleNode();
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(0), "later");
+        assertBody(keys.get(1), "queued");
+        assertThat(listConflicts())
+                .satisfiesExactlyInAnyOrder(
+                        conflict -> assertThat(describeConflict(conflict)).isEqualTo("OTHER_SITE: loser < winner"),
+                        conflict -> assertThat(describeConflict(conflict)).contains("RECOVERY", "increment"));
+    }
+
+    @Test
+    void resolvesUnshippedWritesByVersion() {
+        keys.subList(0, 4).forEach(key -> putBody(EAST, key, "shipped"));
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(3), "retained");
+        stopStaleNode();
+        putBody(WEST, keys.get(2), "older");
+        putBody(EAST, keys.get(0), "replaced");
+        keys.subList(0, 3).forEach(key -> putBody(EAST, key, "unshipped"));
+        recoverOnStaleNode();
+        putBody(EAST, keys.get(1), "newer");
+        putBody(EAST, keys.get(3), "newer");
+        healLink.run();
+
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(0), "unshipped");
+        assertBody(keys.get(1), "newer");
+        assertBody(keys.get(2), "unshipped");
+        assertBody(keys.get(3), "newer");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .containsExactlyInAnyOrder("RECOVERY: unshipped < newer", "RECOVERY: older < unshipped");
+    }
+
+    private void stopStaleNode() {
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        staleNode.cutPower();
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+    }
+
+    private void recoverOnStaleNode() {
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        currentNodes.forEach(SimulatedNode::cutPower);
+        staleNode.startProcess();
+        staleNode
+                .getProcess()
+                .deliverInput(
+                        group.partition(),
+                        shard -> shard.getRaft()
+                                .forceRecovery(
+                                        group.partition(),
+                                        List.of(staleNode.getId().number())));
+        scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
+    }
+
+    private void reinsertSalvagedItems() {
+        for (SimulatedNode node : currentNodes) {
+            node.startProcess();
+            scenario.waitUntil(() -> !node.getSalvage().listFiles().isEmpty());
+            List<SalvagedItem> file = node.getSalvage().listFiles().getFirst();
+            var order = new WriteOrder(EAST);
+            file.forEach(order::registerItem);
+            var items = new ArrayList<>(file.stream()
+                    .map(item -> SalvagedItem.decode(order.annotateItem(item).encode()))
+                    .toList());
+            scenario.waitUntil(() -> {
+                items.subList(0, offerItems(items)).clear();
+                return items.isEmpty();
+            });
+        }
+        cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    }
+
+    private int offerItems(List<SalvagedItem> items) {
+        var itemCount = new AtomicInteger(-1);
+        Replica leader = waitForLeader();
+        leader.process().deliverInput(group.partition(), _ -> leader.partition().reinsertItems(items, itemCount::set));
+        scenario.waitUntil(() -> itemCount.get() >= 0);
+        return itemCount.get();
+    }
+
+    private Replica waitForLeader() {
+        scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
+        return cluster.findLeader(group).orElseThrow();
+    }
+
+    private void putBody(Site site, Key key, String body) {
+        assertThat(scenario.executeRequest(
+                        site, new Request.Write(key, new Update.Put(0, body.getBytes(UTF_8)), Condition.NONE)))
+                .isInstanceOf(Response.Written.class);
+    }
+
+    private void queueWrite(Key key, Update update) {
+        assertThat(scenario.executeRequest(EAST, new Request.Lock(key, 30_000)))
+                .isInstanceOf(Response.LockGranted.class);
+        assertThat(scenario.executeRequest(EAST, new Request.Write(key, update, Condition.NONE, true)))
+                .isInstanceOf(Response.Queued.class);
+    }
+
+    private void assertBody(Key key, String expectedBody) {
+        var east = ((Response.Found) scenario.executeRequest(EAST, new Request.Get(key, true))).document();
+        var west = ((Response.Found) scenario.executeRequest(WEST, new Request.Get(key, true))).document();
+        assertThat(List.of(decodeBody(east.content()), decodeBody(west.content())))
+                .containsOnly(expectedBody);
+        assertThat(east.metadata().vector()).isEqualTo(west.metadata().vector());
+    }
+
+    private List<ConflictRecord> listConflicts() {
+        return waitForLeader().partition().getQueries().listConflicts(ConflictFilter.ALL, null, 100).items().stream()
+                .map(ConflictPage.Item::conflict)
+                .toList();
+    }
+
+    private static String describeConflict(ConflictRecord conflict) {
+        return "%s: %s < %s"
+                .formatted(
+                        conflict.reason(),
+                        decodeBody(conflict.loserContent()),
+                        decodeBody(conflict.winnerContent().content()));
+    }
+
+    private static String decodeBody(Content content) {
+        return new String(content.body(), UTF_8);
+    }
+}
