@@ -208,6 +208,8 @@ final class SegmentSet implements Closeable {
 
     private void extendFile(String fileName) throws IOException {
         try (DiskFile file = disk.openFile(fileName)) {
+            // A commit that exceeds a segment extends its file, which would keep that size through every reuse.
+            file.truncateTo(segmentBytes);
             long alignedSize = file.getSizeBytes() / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
             int stepBytes = Math.min(ZERO_STEP_BYTES, zeros.capacity());
             for (long position = alignedSize; position < segmentBytes; position += stepBytes) {
