@@ -81,7 +81,7 @@ final class LossChecks {
             } else {
                 refuseLoss(
                         check,
-                        "%s holds an intact copy; read the document at its site, and put or delete it at this one"
+                        "%s holds an intact copy; export the document at its site and load it at this one, or delete it"
                                 .formatted(source));
             }
         }
