@@ -79,7 +79,11 @@ public final class ConflictPrinter {
         }
         var margin = Duration.ofNanos(
                 version.timestamp() - conflict.loser().version().timestamp());
-        return "%s (%s later)".formatted(Versions.formatVersion(version), Quantities.formatDuration(margin));
+        return "%s (%s %s)"
+                .formatted(
+                        Versions.formatVersion(version),
+                        Quantities.formatDuration(margin.abs()),
+                        margin.isNegative() ? "earlier" : "later");
     }
 
     private static String describeBody(ConflictJson.Loser loser) {
