@@ -12,4 +12,5 @@ replayed entries while its engine is under pressure. A leader no longer assemble
 
 **Cost.** During such a catch-up, a follower reads a large entry from its log in one turn.
 
-**Test.** `ShardMemoryTest.followerThatCommitsNeedCatchesUpWithinBudget`.
+**Tests.** `ShardMemoryTest.followerThatCommitsNeedCatchesUpWithinBudget`. At first a follower that had waited was not retried
+once its group was idle, which `verify` showed on real processes: `ReplicationTest.resumesFollowerThatWaitedForMemoryInIdleGroup`.

@@ -297,7 +297,12 @@ public final class MultiRaft {
     }
 
     private void applyDelayedEntries(int groupId) {
-        openGroup(groupId).applyDelayedEntries();
+        RaftGroup group = openGroup(groupId);
+        group.applyDelayedEntries();
+        if (group.replica.hasApplicableEntries()) {
+            // Only a tick retries an entry that waits for memory or a load.
+            activeGroups.add(groupId);
+        }
     }
 
     private void onPeerEvent(Peer peer, Peer.Event event) {

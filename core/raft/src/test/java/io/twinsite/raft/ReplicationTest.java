@@ -39,6 +39,18 @@ class ReplicationTest {
     }
 
     @Test
+    void resumesFollowerThatWaitedForMemoryInIdleGroup() {
+        follower.stateMachines.get(0).isOutOfMemory = true;
+        long value = cluster.commitValues(0, 1);
+        cluster.loop.advanceTime(2_000);
+        assertThat(cluster.getValues(3, 0)).doesNotContain(value);
+
+        follower.stateMachines.get(0).isOutOfMemory = false;
+
+        cluster.waitUntil(() -> cluster.getValues(3, 0).contains(value));
+    }
+
+    @Test
     void appliesFullBatchOnFollowerAsSoonAsItCommits() {
         long value = cluster.commitValues(0, ApplyQueue.MAX_DELAYED_ENTRY_COUNT);
 

@@ -23,6 +23,7 @@ final class SimulatedStateMachine implements StateMachine {
     private boolean isImporting;
     private boolean isImportComplete;
     private boolean hasLatentDamage;
+    boolean isOutOfMemory;
     private long lastProposedIndex;
     private int openExportCount;
     private int pendingReadCount;
@@ -117,6 +118,11 @@ final class SimulatedStateMachine implements StateMachine {
     @Override
     public long getAppliedIndex() {
         return Math.min(values.size(), maxAppliedIndex);
+    }
+
+    @Override
+    public boolean canApplyEntry(boolean isReplay) {
+        return !isOutOfMemory;
     }
 
     @Override
