@@ -20,7 +20,7 @@ sealed interface MutationChunk {
         long sizeBytes = MutationRanges.sumSizeBytes(mutations);
         return sizeBytes <= 2L * MAX_BYTES
                 ? new Encoded(mutations, sizeBytes)
-                : new Unencoded(List.copyOf(mutations), sizeBytes);
+                : new LazilyEncoded(new Unencoded(List.copyOf(mutations), sizeBytes));
     }
 
     /** Decodes a result of {@link #toByteArray}. */
@@ -84,6 +84,38 @@ sealed interface MutationChunk {
         @Override
         public byte[] toByteArray() {
             return bytes;
+        }
+    }
+
+    /** Replaces its entries with their encoding, because a flush holds the encodings of all its chunks at once. */
+    final class LazilyEncoded implements MutationChunk {
+        private volatile MutationChunk delegate;
+
+        private LazilyEncoded(Unencoded chunk) {
+            delegate = chunk;
+        }
+
+        @Override
+        public long getFirstSequence() {
+            return delegate.getFirstSequence();
+        }
+
+        @Override
+        public int getEntryBytes(long sequence) {
+            return delegate.getEntryBytes(sequence);
+        }
+
+        @Override
+        public List<Mutation> getMutations() {
+            return delegate.getMutations();
+        }
+
+        @Override
+        public byte[] toByteArray() {
+            if (delegate instanceof Unencoded(List<Mutation> mutations, long sizeBytes)) {
+                delegate = new Encoded(mutations, sizeBytes);
+            }
+            return delegate.toByteArray();
         }
     }
 
