@@ -12,7 +12,9 @@ must commit as a whole. `AssemblyBudget` bounds the fragments. A fragment cannot
 be behind it, so the newest message's session is closed instead. A reservation by the source would avoid that waste, but
 needs a new message and would not protect against a source of an earlier release.
 
-**Cost.** A link waits while the target has 42 MiB uncommitted. More than 64 MiB of incomplete messages from several sources
-are partly sent again.
+**Cost.** A link waits while the target has 42 MiB uncommitted. More than 96 MiB of incomplete messages from several sources
+are partly sent again. An independent test of the first version found that three sources wasted a third of the link that way.
+A link now sends one large message at a time, and pauses after a drop. In the simulator four sources of 20 MiB bodies then
+waste nothing, and eight take 15% longer.
 
-**Tests.** `StreamMemoryTest`: `boundsUncommittedBytes…`, `defersRestOfElidedRange…` and `completesOldestMessage…`.
+**Tests.** `StreamMemoryTest`: `boundsUncommittedBytes…`, `defersRestOfElidedRange…`, `fillsLinkWithLargeBodies…` and `completesOldestMessage…`.

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamMemoryTest {
@@ -38,7 +39,7 @@ class StreamMemoryTest {
         writeToEach(sites, sites.east.stores, Limits.MAX_BODY_BYTES);
 
         Duration elapsed = sites.waitUntil(() -> {
-            assertThat(target.getFragmentBytes()).isLessThanOrEqualTo(64 << 20);
+            assertThat(target.getFragmentBytes()).isLessThanOrEqualTo(96 << 20);
             return sites.west.stores.stream().noneMatch(store -> store.documents.isEmpty());
         });
 
@@ -46,6 +47,18 @@ class StreamMemoryTest {
         assertThat(elapsed).isLessThan(Duration.ofSeconds(8));
         sites.drainAndVerify();
         assertThat(target.getFragmentBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 56", "4, 56", "8, 65"})
+    void fillsLinkWithLargeBodiesFromSeveralSources(int sourceCount, int maxSeconds) {
+        var sites = createSitesWithOneTarget(sourceCount, 32);
+        sites.east.outgoingPath.bytesPerSecond = 12_500_000;
+
+        writeToEach(sites, sites.east.stores, Limits.MAX_BODY_BYTES);
+
+        // The bodies alone need 54 s.
+        assertThat(sites.drainAndVerify()).isLessThan(Duration.ofSeconds(maxSeconds));
     }
 
     @Test

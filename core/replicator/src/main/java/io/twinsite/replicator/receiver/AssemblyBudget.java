@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * message is dropped instead, and its source sends it again. The oldest one always completes.
  */
 final class AssemblyBudget {
-    /** Exceeds what one source sends at a time, so only several sources together cause a retransmission. */
-    private static final long MAX_BYTES = 64 << 20;
+    /** Holds a body of the maximum size from each of four sources. */
+    private static final long MAX_BYTES = 96 << 20;
 
     /** A message without a fragment for this long is dropped first, because its source may be gone. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);

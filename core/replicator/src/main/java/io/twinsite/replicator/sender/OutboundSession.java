@@ -23,6 +23,11 @@ final class OutboundSession {
     /** An entry of a range is read and sent in separate steps, each of which counts as a part of its progress. */
     private static final int STEPS_PER_RANGE_ENTRY = 2;
 
+    /** About 5 s. */
+    private static final long MAX_BACKOFF_TICKS = 500;
+
+    private static final long NO_LARGE_MESSAGE = -1;
+
     private record SentBatch(long lastSequence, long sizeBytes) {}
 
     final Link link;
@@ -59,6 +64,7 @@ final class OutboundSession {
     private long refusedBodiesBytes;
     private @Nullable RangeReader rangeReader;
     private boolean needsLargeRange;
+    private long largeMessageStartTick = NO_LARGE_MESSAGE;
 
     /** The progress that each fragment of an elided range stands for; 0 for any other message. */
     private int progressPerFragment;
@@ -90,7 +96,8 @@ final class OutboundSession {
         link.detachStream();
         rangeReader = null;
         acknowledgeBatches(Long.MAX_VALUE);
-        releaseFragments();
+        // The target may have dropped the message for lack of memory, which the messages of other links soon free.
+        releaseFragments(Math.min(context.tickCount - largeMessageStartTick, MAX_BACKOFF_TICKS));
     }
 
     boolean isStreaming() {
@@ -127,7 +134,7 @@ final class OutboundSession {
     boolean canSendData() {
         boolean hasBatch = getNextSequence() <= source.getLastSequence()
                 && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES
-                && context.hasCapacity(estimateBatchBytes())
+                && canStartMessage(estimateBatchBytes())
                 && (!needsLargeRange || canKeepLargeRange());
         return (hasBatch || fragmentedMessage != null || isReadingRange()) && canSend();
     }
@@ -137,6 +144,12 @@ final class OutboundSession {
         return hasLargeRange()
                 || (fragmentedBytes > 0 && !context.hasCapacity(fragmentedBytes))
                 || unacknowledgedBatches.stream().anyMatch(batch -> !context.hasCapacity(batch.sizeBytes()));
+    }
+
+    // A link sends its large messages one after another, because the target must hold each until it is complete.
+    private boolean canStartMessage(long sizeBytes) {
+        return context.hasCapacity(sizeBytes)
+                && (!SenderContext.isLarge(sizeBytes) || context.tickCount >= queue.nextLargeMessageTick);
     }
 
     // The mean size of the unsent entries saves most reads of a body that would find no capacity.
@@ -149,7 +162,7 @@ final class OutboundSession {
 
     /** Returns whether the next turn continues a range. */
     boolean isReadingRange() {
-        return hasRange() && context.hasCapacity(refusedBatchBytes);
+        return hasRange() && canStartMessage(refusedBatchBytes);
     }
 
     boolean isSendingRange() {
@@ -159,7 +172,7 @@ final class OutboundSession {
     boolean canSendBodies() {
         return !requestedBodies.isEmpty()
                 && fragmentedMessage == null
-                && context.hasCapacity(refusedBodiesBytes)
+                && canStartMessage(refusedBodiesBytes)
                 && canSend();
     }
 
@@ -202,7 +215,7 @@ final class OutboundSession {
     }
 
     private boolean tryAdmitBatch(Message.Batch message) {
-        wasRefused = !context.hasCapacity(message.sizeBytes());
+        wasRefused = !canStartMessage(message.sizeBytes());
         refusedBatchBytes = wasRefused ? message.sizeBytes() : 0;
         return !wasRefused;
     }
@@ -255,7 +268,7 @@ final class OutboundSession {
                 Mutation mutation =
                         page.get((int) (nextSequence - page.getFirst().sequence()));
                 long messageBytes = sizeBytes + mutation.getSizeBytes();
-                wasRefused = !context.hasCapacity(messageBytes);
+                wasRefused = !canStartMessage(messageBytes);
                 refusedBodiesBytes = wasRefused ? messageBytes : 0;
                 if (wasRefused) {
                     break;
@@ -377,6 +390,10 @@ final class OutboundSession {
             return;
         }
         fragmentedMessage = new FragmentedMessage(context.localSite, message);
+        if (SenderContext.isLarge(sizeBytes)) {
+            largeMessageStartTick = context.tickCount;
+            queue.nextLargeMessageTick = Long.MAX_VALUE;
+        }
         fragmentedBytes = isReserved ? 0 : sizeBytes;
         context.getBudget(fragmentedBytes).reserveBytes(fragmentedBytes);
         sendFragment(fragmentedMessage);
@@ -387,11 +404,15 @@ final class OutboundSession {
         link.addData(fragment);
         context.progressCount += progressPerFragment;
         if (fragment.last()) {
-            releaseFragments();
+            releaseFragments(/* backoffTicks= */ 0);
         }
     }
 
-    private void releaseFragments() {
+    private void releaseFragments(long backoffTicks) {
+        if (largeMessageStartTick != NO_LARGE_MESSAGE) {
+            largeMessageStartTick = NO_LARGE_MESSAGE;
+            queue.nextLargeMessageTick = context.tickCount + 1 + backoffTicks;
+        }
         context.releaseMessage(fragmentedBytes);
         fragmentedBytes = 0;
         progressPerFragment = 0;

@@ -11,6 +11,9 @@ final class SendQueue {
     /** Losers are scattered over the log, so each body may cost a read from the disk. */
     private static final int MAX_BODY_READS_PER_FRAME = 16;
 
+    /** The {@link SenderContext#tickCount} from which a session may start a large message on this link. */
+    long nextLargeMessageTick;
+
     private final Link link;
     private final ArrayDeque<OutboundSession> dataSessions = new ArrayDeque<>();
     private final ArrayDeque<OutboundSession> bodySessions = new ArrayDeque<>();

@@ -15,6 +15,7 @@ final class SenderContext {
 
     long sentCount;
     long elidedCount;
+    long tickCount;
 
     /** The only session that may keep a range with large bodies between its turns. */
     @Nullable
@@ -34,7 +35,11 @@ final class SenderContext {
         if (messageBytes <= FragmentedMessage.FRAGMENT_BYTES) {
             return smallBudget;
         }
-        return messageBytes <= MAX_MEDIUM_MESSAGE_BYTES ? mediumBudget : largeBudget;
+        return isLarge(messageBytes) ? largeBudget : mediumBudget;
+    }
+
+    static boolean isLarge(long messageBytes) {
+        return messageBytes > MAX_MEDIUM_MESSAGE_BYTES;
     }
 
     boolean hasCapacity(long messageBytes) {
@@ -45,7 +50,9 @@ final class SenderContext {
         getBudget(messageBytes).releaseBytes(messageBytes);
     }
 
+    /** Call it once per tick. */
     void reclaimBytes() {
+        tickCount++;
         smallBudget.reclaimBytes();
         mediumBudget.reclaimBytes();
         largeBudget.reclaimBytes();
