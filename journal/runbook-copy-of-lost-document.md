@@ -6,6 +6,6 @@
 
 **Cause.** The steps used `document get` and `document put`, which carry only the body.
 
-**Fix.** They use `export` and `load --overwrite`, which carry flags and user attributes too. The export scans the whole site.
+**Fix.** They use `export` and `load --overwrite`, which carry flags and user attributes too. Such a write replaces a lost document without reading it, from cluster version 3. The export scans the whole site.
 
-**Test.** The steps were run on a cluster. No automated test reads the runbook.
+**Test.** `RecordRepairTest.writeWithUserAttributesReplacesLostDocument`.

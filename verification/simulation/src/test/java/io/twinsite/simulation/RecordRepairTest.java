@@ -312,6 +312,25 @@ class RecordRepairTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({KEY_TEXT + ", false", KEY_TEXT + ", true", BODY + ", false"})
+    void writeWithUserAttributesReplacesLostDocument(String target, boolean hasQueue) {
+        if (!hasQueue) {
+            scenario.cutLink();
+        }
+        loseDocument(target);
+        putDocument(WEST, NEW_BODY);
+        scheduler.runFor(SETTLING_DURATION);
+        var edit = new Update.Edit(
+                List.of(AttributeEdit.ofUpsert("hazard", "3")), NEW_BODY.getBytes(ISO_8859_1), false, 0, true);
+
+        var response = scenario.executeRequest(EAST, new Request.Write(KEY, edit, Condition.NONE));
+
+        assertThat(response).isInstanceOf(Response.Written.class);
+        var content = ((Response.Found) getDocument(EAST)).document().content();
+        assertThat(content.userAttributes().findJson("hazard")).isEqualTo("3");
+    }
+
     @Test
     void refusesBodyOfOtherVersion() {
         assertThat(scenario.executeRequest(WEST, new Request.Lock(KEY, 30_000)))

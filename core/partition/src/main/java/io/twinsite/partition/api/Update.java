@@ -93,6 +93,11 @@ public sealed interface Update {
             return body == null && hasOnlyLocalEdits();
         }
 
+        /** Returns whether the edit sets the body, the flags and all user attributes. Its paths must be valid. */
+        public boolean replacesContent() {
+            return clearsUserAttributes && body != null && flags != null && !importOnly && !hasOnlyLocalEdits();
+        }
+
         /** Returns whether there are edits, all of site-local attributes. Their paths must be valid. */
         public boolean hasOnlyLocalEdits() {
             for (int index = 0; index < edits.size(); index++) {

@@ -323,7 +323,10 @@ public final class LocalWriter {
             // Creating the document would stream an empty body, and an import must beat no write (rule 6).
             throw new RequestException(Failures.ofNotFound(key));
         }
-        var base = current.deleted() ? EMPTY_OBJECT : document.content().get();
+        boolean replacesLostContent = edit.replacesContent() && isLost.test(key);
+        var base = current.deleted() || replacesLostContent
+                ? EMPTY_OBJECT
+                : document.content().get();
         byte[] body = edit.body();
         // Only a CAS shows that the client knew the stored body. Without one, an identical body is a new write.
         boolean isImport = !current.deleted()

@@ -48,6 +48,9 @@ public final class DamageGuard implements DamageCheck {
     private final Map<Long, List<Waiter>> waitersByPosition = new LinkedHashMap<>();
     private boolean isClosed;
 
+    /** Makes a replacement that meets the damage again fail instead of recursing. */
+    private boolean isReplacing;
+
     private record Waiter(Request request, Consumer<Response> callback) {}
 
     /** {@code submitter} executes a request again once its document is repaired. */
@@ -72,9 +75,14 @@ public final class DamageGuard implements DamageCheck {
     public void holdRequest(Request request, Consumer<Response> callback) {
         long position = ScanOrder.getPosition(request.key());
         if (lostDocuments.isLost(position)) {
-            if (replacesDocument(request) && lostDocuments.isBeyondRepair(position)) {
+            if (!isReplacing && replacesDocument(request) && lostDocuments.isBeyondRepair(position)) {
                 replaceLostMetadata(request.key());
-                submitter.accept(request, callback);
+                isReplacing = true;
+                try {
+                    submitter.accept(request, callback);
+                } finally {
+                    isReplacing = false;
+                }
             } else {
                 records.requestRepair(position);
                 callback.accept(createFailure(request.key()));
@@ -198,7 +206,8 @@ public final class DamageGuard implements DamageCheck {
     private static boolean replacesDocument(Request request) {
         return request instanceof Request.Write write
                 && write.condition().kind() == Condition.Kind.NONE
-                && !write.update().keepsContent();
+                && (!write.update().keepsContent()
+                        || (write.update() instanceof Update.Edit edit && edit.replacesContent()));
     }
 
     // The document's queue can then drain in order. The new version exceeds the other site's, and makes each of its
