@@ -20,4 +20,8 @@ site whose handshakes took over 1 s.
 after 4 s. They wait for it again when the link returns, if the partition has served without it. If the link fails within
 3 s before or during that handshake, they wait up to 3 s instead of 1 s. No format changed.
 
+**Not fixed.** An independent test of the fix showed that a restored site still serves old documents while the other site is
+reachable but has no leader. Waiting for one would stop reads after a plain power loss too. A surviving replica there holds
+the evidence, but no message asks it.
+
 **Test.** `StaleReadTest`.

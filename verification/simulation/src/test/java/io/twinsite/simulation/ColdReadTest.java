@@ -130,6 +130,22 @@ class ColdReadTest {
     }
 
     @Test
+    void reportsSentinelForTombstoneThatWasNotPrefetched() {
+        putDocuments(WEST);
+        Key key = createKey(0);
+        executeWrite(WEST, new Request.Write(key, new Update.Delete(), Condition.NONE));
+        evictAllDocuments();
+        var stream = cluster.findLeader(cluster.getGroup(WEST, key))
+                .orElseThrow()
+                .partition()
+                .getInboundStream();
+
+        assertThat(stream.readMetadata(key).cas()).isEqualTo(Condition.LOCK_SENTINEL);
+
+        assertThat(scenario.getDocument(WEST, 1)).isInstanceOf(Response.Found.class);
+    }
+
+    @Test
     void appliesFragmentedBatch() {
         putDocuments(EAST);
         Runnable healLink = scenario.cutLink();

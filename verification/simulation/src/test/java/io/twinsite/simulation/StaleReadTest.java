@@ -13,6 +13,7 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +95,22 @@ class StaleReadTest {
         }
 
         assertThat(readVersion()).isEqualTo(expectedVersion);
+    }
+
+    /** Only a leader answers handshakes, and waiting for one would stop a site that has merely lost power. */
+    @Test
+    @ExpectedFailure(messagePattern = "version beside a leaderless site")
+    void returnsNoOldVersionAfterRestoreIfOtherSiteHasNoLeader() {
+        Version expectedVersion = writeVersion();
+        List<SimulatedNode> stoppedNodes = cluster.getNodes(Site.WEST).subList(0, 2);
+        stoppedNodes.forEach(SimulatedNode::killProcess);
+        nodes.forEach(SimulatedNode::killProcess);
+
+        nodes.forEach(this::restoreNode);
+        scheduler.scheduleAfter(
+                Duration.ofSeconds(10).toNanos(), () -> stoppedNodes.forEach(SimulatedNode::startProcess));
+
+        assertThat(readVersion()).as("version beside a leaderless site").isEqualTo(expectedVersion);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.twinsite.shard.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,22 @@ class RepeatedRecoveryTest {
         pair.waitUntilConverged();
         assertThat(pair.describeConflicts()).isEmpty();
         assertThat(pair.east.readDocuments()).isEmpty();
+    }
+
+    /** West cannot tell that the copy precedes the state from which it was rebuilt. */
+    @Test
+    @ExpectedFailure(messagePattern = "RECOVERY first")
+    void recordsNoPurgedDocumentIfBackupPredatesWipeOfOtherSite() {
+        writeDocument(pair.east, "first");
+        var backup = pair.east.createBackup();
+        pair.west.wipeDisks();
+        pair.waitUntilConverged();
+        deleteAndPurgeDocument();
+
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).isEmpty();
     }
 
     private void writeDocument(PartitionHost host, String body) {
