@@ -161,9 +161,7 @@ public final class InboundStream {
         if (isReplayed(mutation)) {
             return true;
         }
-        var current = resolution == Resolution.LOST
-                ? findResidentMetadata(mutation.key())
-                : findMetadata(mutation.key(), needsRead(mutation, resolution));
+        var current = findMetadata(mutation.key(), needsRead(mutation, resolution));
         if (current == null || current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
             return false;
@@ -215,10 +213,10 @@ public final class InboundStream {
                 || (entry.kind().isDisplaced() && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
     }
 
-    /** Returns null for a damaged document. */
+    /** Returns null for a document that is damaged or not in memory. */
     private @Nullable DocumentMetadata findMetadata(Key key, boolean needsRead) {
         var cached = needsRead ? null : findCachedMetadata(key);
-        return cached != null ? cached : damageGuard.findResolvableMetadata(key);
+        return cached != null ? cached : findResidentMetadata(key);
     }
 
     // A mutation that would have won at its prefetch has had no load, and a local write may have overtaken it since.
