@@ -7,4 +7,6 @@ A response is now truncated after 10 s without some leader, and refused if the n
 anywhere, clients therefore reconnect every 10 s. After a 503 from a node that is not ready, the command line repeats the request
 at a ready one.
 
+A further independent test showed that the truncation made clients without cursors miss changes, so their responses stay open.
+
 Test: `ChangeFeedIT.clientLeavesNodeThatIsCutOff`.

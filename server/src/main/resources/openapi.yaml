@@ -101,6 +101,7 @@ paths:
       x-permission: read
       parameters:
         - $ref: "#/components/parameters/Key"
+        - { name: omit_conflicts, in: query, description: Reads no conflict records., schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The explanation.

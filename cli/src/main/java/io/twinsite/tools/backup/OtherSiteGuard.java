@@ -6,6 +6,8 @@ import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictFilter;
 import io.twinsite.protocol.http.ConflictJson;
+import io.twinsite.protocol.http.Explanation;
+import io.twinsite.protocol.http.Explanation.SiteView;
 import io.twinsite.protocol.http.PartitionList;
 import io.twinsite.protocol.http.PartitionSummary;
 import io.twinsite.tools.Polling;
@@ -16,41 +18,49 @@ import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restore from replacing writes that are in transit from the other site. Thread-safe.
  *
  * <p>A restore skips only the changes that its own site has received. So it runs only while the other site's writes
- * arrive, and stops if one of them was still on the link and lost to it.
+ * arrive, skips a document that has a queue there, and stops if a write was still on the link and lost to it.
  */
 public final class OtherSiteGuard {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
     private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_LISTED_IDS = 10;
+    private static final int MAX_CONCURRENT_LOOKUPS = 128;
 
     private final ApiClient client;
     private final String otherSite;
     private final Function<ContentWrite, CompletableFuture<WriteOutcome>> sender;
     private final Queue<RestoredBody> uncheckedBodies = new ConcurrentLinkedQueue<>();
+    private final Semaphore lookupPermits = new Semaphore(MAX_CONCURRENT_LOOKUPS);
+    private volatile List<PartitionSummary> sources = List.of();
     private long previousCheckNanos = System.nanoTime();
     private long lastCheckNanos = previousCheckNanos;
     private long nextCheckNanos;
     private @Nullable ToolException failure;
 
-    private record RestoredBody(Key key, int bodyHash) {}
+    private record RestoredBody(Key key, int bodyHash, boolean needsQueueCheck) {}
 
     /** Waits until {@code site}, to which {@code client} belongs, has every write that the other site has acknowledged. */
     public OtherSiteGuard(
@@ -68,8 +78,16 @@ public final class OtherSiteGuard {
                 checkWrites();
             }
         }
-        var body = new RestoredBody(write.key(), Arrays.hashCode(write.content().body()));
-        return sender.apply(write).whenComplete((_, _) -> uncheckedBodies.add(body));
+        // An absent or lost document has no lock.
+        boolean mayBeLocked = write.mode() == ContentWrite.Mode.REPLACE;
+        if (!mayBeLocked || !mayHaveQueue(write.key())) {
+            return sendAndRecord(write, mayBeLocked);
+        }
+        return CompletableFuture.supplyAsync(() -> hasWriteInTransit(write.key()), Thread::startVirtualThread)
+                .thenCompose(isChanged -> isChanged
+                        ? CompletableFuture.completedFuture(
+                                new WriteOutcome(WriteOutcome.Status.REJECTED, "a newer write is at " + otherSite))
+                        : sendAndRecord(write, false));
     }
 
     /** Throws unless the other site's writes have arrived, and none has lost to a completed write of the restore. */
@@ -79,11 +97,16 @@ public final class OtherSiteGuard {
         }
         long startNanos = System.nanoTime();
         var bodyHashes = new HashMap<Key, Integer>();
+        var uncheckedKeys = new ArrayList<Key>();
         for (var body = uncheckedBodies.poll(); body != null; body = uncheckedBodies.poll()) {
             bodyHashes.put(body.key(), body.bodyHash());
+            if (body.needsQueueCheck()) {
+                uncheckedKeys.add(body.key());
+            }
         }
         try {
             waitForArrival("the restore has stopped, and those that lose to it will be in the conflict log");
+            requireNoQueuedLosers(uncheckedKeys);
             requireNoLosers(bodyHashes);
         } catch (ToolException e) {
             failure = e;
@@ -94,6 +117,67 @@ public final class OtherSiteGuard {
         lastCheckNanos = startNanos;
     }
 
+    private CompletableFuture<WriteOutcome> sendAndRecord(ContentWrite write, boolean needsQueueCheck) {
+        var body = new RestoredBody(write.key(), Arrays.hashCode(write.content().body()), needsQueueCheck);
+        return sender.apply(write).whenComplete((_, _) -> uncheckedBodies.add(body));
+    }
+
+    private boolean mayHaveQueue(Key key) {
+        List<PartitionSummary> summaries = sources;
+        return !summaries.isEmpty()
+                && summaries.get(key.getPartition(summaries.size())).deferredWriteCount() > 0;
+    }
+
+    /** Returns this site's view of {@code key}, and then the other site's. */
+    private List<SiteView> fetchViews(Key key) {
+        String path =
+                ApiPaths.EXPLAIN.replace("{key}", HexFormat.of().withPrefix("%").formatHex(key.getBytes()));
+        var request = ApiRequest.get(path).setParameter("omit_conflicts", true);
+        lookupPermits.acquireUninterruptibly();
+        try {
+            var explanation = client.callUpgradedNode(() -> client.fetchJson(request, Explanation.class));
+            if (explanation.sites().size() < Sites.NAMES.size()) {
+                throw new ToolException("the restore has stopped; run it again to continue: key=%s, %s"
+                        .formatted(key, String.join("; ", explanation.notes())));
+            }
+            return explanation.sites().getLast().site().equals(otherSite)
+                    ? explanation.sites()
+                    : explanation.sites().reversed();
+        } finally {
+            lookupPermits.release();
+        }
+    }
+
+    private boolean hasWriteInTransit(Key key) {
+        List<SiteView> views = fetchViews(key);
+        return views.getLast().queuedWriteCount() > 0 || getTimestamp(views.getLast()) > getTimestamp(views.getFirst());
+    }
+
+    private static long getTimestamp(SiteView view) {
+        return view.metadata() == null ? 0 : view.metadata().version().timestamp();
+    }
+
+    // Covers the queues that formed since the previous check. One of a queue's writes is the restore's own.
+    private void requireNoQueuedLosers(List<Key> restoredKeys) {
+        List<Key> keys = restoredKeys.stream()
+                .filter(this::mayHaveQueue)
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_LOOKUPS,
+                        key -> Optional.of(key)
+                                .filter(_ -> fetchViews(key).getLast().queuedWriteCount() > 1)))
+                .flatMap(Optional::stream)
+                .toList();
+        if (!keys.isEmpty()) {
+            throw new ToolException(
+                    ("the restore has stopped, because writes that wait behind locks at %s may lose to it; see `document explain`:"
+                                    + " document_count=%d, first_keys=%s")
+                            .formatted(
+                                    otherSite,
+                                    keys.size(),
+                                    keys.stream().limit(MAX_LISTED_IDS).toList()));
+        }
+    }
+
     private void waitForArrival(String consequence) {
         long startNanos = System.nanoTime();
         var arrivedPartitions = new HashSet<Integer>();
@@ -102,7 +186,7 @@ public final class OtherSiteGuard {
             List<PartitionSummary> summaries = client.fetchJson(
                             ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "all"), PartitionList.class)
                     .partitions();
-            var sources = summaries.stream()
+            sources = summaries.stream()
                     .filter(summary -> summary.site().equals(otherSite))
                     .toList();
             sources.stream()

@@ -15,6 +15,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.LockResult;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.protocol.kv.PathSpec;
 import io.twinsite.testing.ExpectedFailure;
@@ -26,6 +27,7 @@ import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.kv.KvRequest;
 import io.twinsite.tools.load.ContentClient;
 import io.twinsite.tools.load.ContentWrite;
+import io.twinsite.tools.load.WriteOutcome;
 import io.twinsite.tools.local.LocalCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -61,6 +63,28 @@ class BackupIT {
 
     /** A document as a client reads it; {@code attributes} is the text of its metadata from that field on. */
     private record DocumentState(ByteBuffer body, String flags, String attributes) {}
+
+    @Test
+    void restoreSkipsDocumentWithWriteQueuedAtOtherSite() {
+        ApiClient west = CLUSTER.getClient("west");
+        long cas = CLUSTER.putDocument("east", "queued", "mistake").cas();
+        CLUSTER.waitForDocument("west", "queued", "mistake");
+        var lock =
+                west.fetchJson(ApiRequest.post(ApiPaths.LOCK, "queued").setParameter("ttl", "30s"), LockResult.class);
+        west.fetchBytes(
+                ApiRequest.put(ApiPaths.DOCUMENT, "queued").setBody("scanned").setHeader("Prefer", "respond-async"));
+
+        try (var client = new ContentClient(CLUSTER.getClusterFile(), "east")) {
+            var guard = new OtherSiteGuard(CLUSTER.getClient("east"), "east", client::sendWrite);
+            var write =
+                    new ContentWrite(Key.of("queued"), Content.ofRaw(0, new byte[1]), ContentWrite.Mode.REPLACE, cas);
+
+            assertThat(guard.sendWrite(write).join().status()).isEqualTo(WriteOutcome.Status.REJECTED);
+        }
+        west.fetchBytes(
+                ApiRequest.delete(ApiPaths.LOCK, "queued").setHeader("Lock-Token", String.valueOf(lock.token())));
+        CLUSTER.waitForDocument("east", "queued", "scanned");
+    }
 
     @Test
     void restoreNamesConcurrentWriteThatLostToIt() {

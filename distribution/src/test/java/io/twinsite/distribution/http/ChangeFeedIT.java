@@ -54,6 +54,18 @@ class ChangeFeedIT {
         var following = CompletableFuture.supplyAsync(
                 () -> client.streamLines(request, firstLine::complete), Thread::startVirtualThread);
         assertThat(firstLine).succeedsWithin(Conditions.TIMEOUT);
+        var lineWithoutCursors = new CompletableFuture<String>();
+        var followingFromNow = CompletableFuture.supplyAsync(
+                () -> client.streamLines(
+                        ApiRequest.get(ApiPaths.CHANGES)
+                                .setParameter("follow", true)
+                                .setParameter("cursor", "now"),
+                        lineWithoutCursors::complete),
+                Thread::startVirtualThread);
+        Conditions.waitUntil("the response from now is open", () -> {
+            CLUSTER.putDocument("east", "earlier", "{}");
+            return lineWithoutCursors.isDone();
+        });
 
         client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS)
                 .setJsonBody(new NodeFaults(0, 0, List.of("east-2", "east-3"), false)));
@@ -64,6 +76,9 @@ class ChangeFeedIT {
                     .withMessageContaining("truncated");
             assertThat(fetchLines(siteClient, ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class))
                     .isNotEmpty();
+            assertThat(followingFromNow)
+                    .as("a response that its client cannot resume")
+                    .isNotDone();
         } finally {
             client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS).setJsonBody(NodeFaults.NONE));
             CLUSTER.waitUntilHealthy();

@@ -41,7 +41,8 @@ final class ExplainRoutes {
     }
 
     List<Route> getRoutes() {
-        return List.of(new Route(HttpMethod.GET, ApiPaths.EXPLAIN, Permission.READ, this::explainKey));
+        return List.of(
+                new Route(HttpMethod.GET, ApiPaths.EXPLAIN, Permission.READ, this::explainKey, "omit_conflicts"));
     }
 
     private ApiResponse explainKey(ApiRequest request) {
@@ -61,7 +62,9 @@ final class ExplainRoutes {
                 notes.add("%s is unreachable (%s)".formatted(site.getName(), failure.getDetail()));
             }
         }
-        var query = new ConflictQuery(ConflictFilter.ofKey(key), List.copyOf(views.keySet()));
+        var query = new ConflictQuery(
+                ConflictFilter.ofKey(key),
+                request.parameters().getFlag("omit_conflicts") ? List.of() : List.copyOf(views.keySet()));
         ConflictLog.Page page = conflictLog.readPage(query, null, MAX_SCANNED_CONFLICTS, reservation);
         notes.addAll(query.getNotes());
         if (page.nextCursor() != null) {

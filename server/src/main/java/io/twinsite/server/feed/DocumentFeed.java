@@ -9,8 +9,10 @@ import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class DocumentFeed implements Feed<ChangePage> {
     private final FeedReader reader;
     private final FeedRequest request;
     private final ChangeEncoder encoder = new ChangeEncoder();
+    private final Set<Integer> partitionsWithoutCursor = new HashSet<>();
 
     DocumentFeed(FeedReader reader, FeedRequest request) {
         this.reader = reader;
@@ -65,6 +68,8 @@ final class DocumentFeed implements Feed<ChangePage> {
             if (request.includesStartLines()) {
                 encoder.writeStart(stream.getGenerator(), partition, page.nextCursor());
                 stream.endLine();
+            } else {
+                partitionsWithoutCursor.add(partition);
             }
             return;
         }
@@ -85,9 +90,15 @@ final class DocumentFeed implements Feed<ChangePage> {
             if (isRequested(change)) {
                 ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
                 encoder.writeChange(stream.getGenerator(), partition, cursor, change);
+                partitionsWithoutCursor.remove(partition);
                 stream.endLine();
             }
         }
+    }
+
+    @Override
+    public boolean isResumable() {
+        return partitionsWithoutCursor.isEmpty();
     }
 
     private boolean isRequested(Change change) {

@@ -27,6 +27,11 @@ interface Feed<P extends FeedPage> {
 
     long estimatePageBytes(P page);
 
+    /** Returns whether the client has a cursor for every partition, so that a truncation makes it miss nothing. */
+    default boolean isResumable() {
+        return true;
+    }
+
     /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
     boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);
 

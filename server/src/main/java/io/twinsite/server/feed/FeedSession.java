@@ -113,7 +113,7 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
             }
         } else if (leaderDeadline == null) {
             leaderDeadline = Deadline.fromNow(LEADER_TIMEOUT);
-        } else if (leaderDeadline.hasExpired()) {
+        } else if (leaderDeadline.hasExpired() && feed.isResumable()) {
             requireAllPartitions(results);
         }
         return results;
