@@ -66,7 +66,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         output.printResult(result, formatResult(result));
         if (result.error() != null) {
-            throw new ToolException("the load of %s failed: %s".formatted(file, result.error()));
+            throw new ToolException("the load failed: %s: %s".formatted(file, result.error()));
         }
         return ExitCode.OK;
     }
