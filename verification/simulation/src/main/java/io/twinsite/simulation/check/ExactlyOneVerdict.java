@@ -76,7 +76,7 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
 
     private void checkRecord(Site site, ConflictRecord conflict) {
         // A queued edit that fails without a client is logged beside the document that it met.
-        boolean isFailedEdit = conflict.bodyState() == ConflictRecord.BodyState.NOT_EVALUATED;
+        boolean isFailedEdit = conflict.reason() == ConflictRecord.Reason.NOT_APPLICABLE;
         boolean hasWinner = (isFailedEdit || conflict.winnerVersion().isNewerThan(conflict.loserVersion()))
                 && history.getDocument(site, conflict.key()).findWriteIndex(conflict.winnerVersion()) > 0;
         Violation.checkThat(hasWinner, "P3: a record names no newer, stored winner", conflict);
