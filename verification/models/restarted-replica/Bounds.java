@@ -5,4 +5,12 @@
  * @param maxRestartCount the number of restarts with an intact disk
  * @param maxEmptyDiskCount the number of restarts with an empty disk, or 0 for one restart with an old disk instead
  */
-record Bounds(int nodeCount, int maxTerm, int maxLogLength, int maxRestartCount, int maxEmptyDiskCount) {}
+record Bounds(int nodeCount, int maxTerm, int maxLogLength, int maxRestartCount, int maxEmptyDiskCount, int promotionKind) {
+    Bounds(int nodeCount, int maxTerm, int maxLogLength, int maxRestartCount, int maxEmptyDiskCount) {
+        this(nodeCount, maxTerm, maxLogLength, maxRestartCount, maxEmptyDiskCount, Log.PROMOTE_LEARNER);
+    }
+
+    Bounds withPromotionKind(int kind) {
+        return new Bounds(nodeCount, maxTerm, maxLogLength, maxRestartCount, maxEmptyDiskCount, kind);
+    }
+}

@@ -8,7 +8,7 @@ final class CheckModel {
 
     private CheckModel() {}
 
-    /** With the five components of {@link Bounds} as arguments, checks only the rule, within those bounds. */
+    /** With the first five components of {@link Bounds} as arguments, checks only the rule, within those bounds. */
     public static void main(String[] arguments) {
         boolean isSuccess = true;
         if (arguments.length > 0) {
@@ -20,12 +20,17 @@ final class CheckModel {
                 isSuccess &= checkMutant(selectBounds(mutant), mutant);
             }
             isSuccess &= checkMutant(CHANGING_MEMBERSHIP, Mutant.NONE);
+            isSuccess &= checkMutant(CHANGING_MEMBERSHIP.withPromotionKind(Log.REPLACE_NODE_0), Mutant.NONE);
+            isSuccess &= checkMutant(CHANGING_MEMBERSHIP.withPromotionKind(Log.REPLACE_NODE_2), Mutant.NONE);
             isSuccess &= checkMutant(TWO_EMPTY_DISKS, Mutant.NONE);
         }
         System.exit(isSuccess ? 0 : 1);
     }
 
     private static Bounds selectBounds(Mutant mutant) {
+        if (mutant == Mutant.REMOVE_TIE_BREAKER) {
+            return CHANGING_MEMBERSHIP.withPromotionKind(Log.REPLACE_NODE_0);
+        }
         if (mutant.needsEmptyDisks()) {
             return TWO_EMPTY_DISKS;
         }

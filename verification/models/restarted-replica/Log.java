@@ -9,6 +9,11 @@ final class Log {
     /** The kind {@code REMOVE_NODE + n} removes node n. */
     static final int REMOVE_NODE = 2;
 
+    /** Promotions that make the other two initial voters the tie-breakers. Node 0 is the first leader. */
+    static final int REPLACE_NODE_0 = 6;
+
+    static final int REPLACE_NODE_2 = 7;
+
     static final int LEARNER_ID = 3;
     private static final int INITIAL_VOTERS = 0b0111;
     private static final int FIELD_BITS = 3;
@@ -64,7 +69,18 @@ final class Log {
     }
 
     static boolean isQuorum(int log, int nodeSet) {
-        return 2 * Integer.bitCount(nodeSet & getVoters(log)) > Integer.bitCount(getVoters(log));
+        int tieBreakers = getTieBreakers(log);
+        return 2 * Integer.bitCount(nodeSet & getVoters(log)) > Integer.bitCount(getVoters(log))
+                || (tieBreakers != 0 && (nodeSet & tieBreakers) == tieBreakers);
+    }
+
+    static int getTieBreakers(int log) {
+        int length = getLength(trimToMembership(log));
+        return switch (length == 0 ? COMMAND : getKind(log, length)) {
+            case REPLACE_NODE_0 -> 0b110;
+            case REPLACE_NODE_2 -> 0b011;
+            default -> 0;
+        };
     }
 
     private static int getKind(int log, int index) {
@@ -75,7 +91,7 @@ final class Log {
         int nodeSet = initialNodeSet;
         for (int index = 1; index <= getLength(log); index++) {
             int kind = getKind(log, index);
-            if (kind == PROMOTE_LEARNER) {
+            if (kind == PROMOTE_LEARNER || kind >= REPLACE_NODE_0) {
                 nodeSet |= 1 << LEARNER_ID;
             } else if (kind >= REMOVE_NODE) {
                 nodeSet &= ~(1 << (kind - REMOVE_NODE));

@@ -21,6 +21,8 @@ enum Mutant {
     SKIP_UNCOMMITTED_REMOVAL,
     /** As in plain Raft, a removed voter may campaign until it knows that its removal is committed. */
     REMOVED_VOTER_CAMPAIGNS,
+    /** A tie-breaker is removed in one step. */
+    REMOVE_TIE_BREAKER,
     /** Reports end the recovery of a replica with an empty disk. */
     EMPTY_DISK_RECOVERS_BY_REPORTS,
     /** They do so if every reported log is empty, which is taken for a first boot. */

@@ -73,9 +73,13 @@ final class Transitions {
 
     private void addCampaign(int nodeId, Node node) {
         boolean isLogComplete = node.acceptsLog(node.log) && Log.startsWith(node.log, node.committedMembership);
-        if (node.term < bounds.maxTerm() && node.isElectable(nodeId, mutant) && isLogComplete) {
+        if (!node.isElectable(nodeId, mutant) || !isLogComplete) {
+            return;
+        }
+        // The wall clock may make a candidate skip any number of terms.
+        for (int term = node.term + 1; term <= bounds.maxTerm(); term++) {
             Node candidate = addTransition("%s campaigns", nodeId, nodeId).editNode(nodeId);
-            candidate.observeTerm(node.term + 1);
+            candidate.observeTerm(term);
             candidate.role = Node.Role.CANDIDATE;
             candidate.hasVoted = true;
             candidate.responders = 1 << nodeId;
@@ -118,10 +122,11 @@ final class Transitions {
             return;
         }
         if (Log.getMembers(leader.log, bounds.nodeCount()) != Log.getVoters(leader.log)) {
-            addProposal("%s appends the promotion of %s", nodeId, Log.LEARNER_ID, Log.PROMOTE_LEARNER);
+            addProposal("%s appends the promotion of %s", nodeId, Log.LEARNER_ID, bounds.promotionKind());
         } else if (Integer.bitCount(Log.getVoters(leader.log)) > 3) {
             for (int removedId = 0; removedId < bounds.nodeCount(); removedId++) {
-                if (removedId != nodeId) {
+                boolean isTieBreaker = Log.hasNode(Log.getTieBreakers(leader.log), removedId);
+                if (removedId != nodeId && (!isTieBreaker || mutant == Mutant.REMOVE_TIE_BREAKER)) {
                     addProposal("%s appends the removal of %s", nodeId, removedId, Log.REMOVE_NODE + removedId);
                 }
             }

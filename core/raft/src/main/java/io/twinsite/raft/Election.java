@@ -5,6 +5,7 @@ import io.twinsite.raft.Message.VoteRequest;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /** Campaigns and votes for a replica that knows no leader. Every campaign but a handover starts with a pre-vote. */
 final class Election {
@@ -28,6 +29,9 @@ final class Election {
     private int votesSinceLastLeader;
     private int unsyncedVoteCount;
     private boolean isHandover;
+
+    /** Whether this replica, or one that requested its report, may have restarted since the last leader. */
+    private boolean mayFollowRestart = true;
 
     Election(Replica replica, Recovery recovery, Runnable onElected) {
         this.replica = replica;
@@ -61,7 +65,12 @@ final class Election {
         return isHandover;
     }
 
+    void onReportRequested() {
+        mayFollowRestart = true;
+    }
+
     void onLeaderKnown() {
+        mayFollowRestart = false;
         phase = Phase.IDLE;
         votesSinceLastLeader = 0;
     }
@@ -162,7 +171,12 @@ final class Election {
     }
 
     private void startVote() {
-        replica.setTerm(replica.getTerm() + 1);
+        long wallSeconds = TimeUnit.MILLISECONDS.toSeconds(shard.getWallMillis());
+        boolean mayRepeatTerms = mayFollowRestart && replica.getDiskState() != DiskState.BOOTSTRAPPING;
+        replica.setTerm(
+                mayRepeatTerms
+                        ? RecoveryEpochs.createTermAfterRestart(replica.getTerm(), wallSeconds)
+                        : replica.getTerm() + 1);
         recordVote();
         requestVotes(Phase.VOTE);
     }
@@ -189,7 +203,7 @@ final class Election {
         grantingNodes.add(voterId);
         Membership membership = replica.getMemberships().getLatest();
         // A report may have revealed a missing committed entry since the campaign began.
-        if (grantingNodes.stream().filter(membership::isVoter).count() < membership.getQuorumSize() || !canCampaign()) {
+        if (!membership.isQuorum(grantingNodes::contains) || !canCampaign()) {
             return;
         }
         if (phase == Phase.PRE_VOTE) {

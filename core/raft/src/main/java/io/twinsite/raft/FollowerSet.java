@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ final class FollowerSet {
     private FollowerProgress[] followers = {};
     private FollowerProgress[] voters = {};
     private int quorumSize;
+    private List<Integer> tieBreakers = List.of();
 
     /** Scratch space with one value per voter. */
     private long[] voterValues = {};
@@ -59,6 +61,7 @@ final class FollowerSet {
                 .filter(follower -> membership.isVoter(follower.peer.nodeId))
                 .toArray(FollowerProgress[]::new);
         quorumSize = membership.getQuorumSize();
+        tieBreakers = membership.tieBreakers();
         voterValues = new long[membership.voters().size()];
     }
 
@@ -69,7 +72,19 @@ final class FollowerSet {
         }
         voterValues[voters.length] = leaderValue;
         Arrays.sort(voterValues);
-        return voterValues[voterValues.length - quorumSize];
+        long majorityValue = voterValues[voterValues.length - quorumSize];
+        return tieBreakers.isEmpty()
+                ? majorityValue
+                : Math.max(majorityValue, findTieBreakerValue(leaderValue, getValue));
+    }
+
+    private long findTieBreakerValue(long leaderValue, ToLongFunction<FollowerProgress> getValue) {
+        long minimum = Long.MAX_VALUE;
+        for (int nodeId : tieBreakers) {
+            FollowerProgress follower = findFollower(nodeId);
+            minimum = Math.min(minimum, follower == null ? leaderValue : getValue.applyAsLong(follower));
+        }
+        return minimum;
     }
 
     long findMinimum(ToLongFunction<FollowerProgress> getValue) {
@@ -85,7 +100,8 @@ final class FollowerSet {
         for (FollowerProgress voter : voters) {
             availableCount += voter.isAvailable() ? 1 : 0;
         }
-        return availableCount >= quorumSize;
+        return availableCount >= quorumSize
+                || (!tieBreakers.isEmpty() && findTieBreakerValue(1, voter -> voter.isAvailable() ? 1 : 0) == 1);
     }
 
     /** Returns whether {@code follower} is a voter without which the others commit. */

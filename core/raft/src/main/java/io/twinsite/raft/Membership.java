@@ -5,6 +5,8 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -12,8 +14,10 @@ import java.util.stream.Stream;
  *
  * @param learners replicas that receive the log but neither vote nor count toward a quorum
  * @param preferredLeader the voter to which leadership returns whenever it has caught up, or 0
+ * @param tieBreakers while one of three voters is being replaced, the two that stay; otherwise empty. They form a quorum,
+ *     because they are a majority both before and after the change. From cluster version 3.
  */
-public record Membership(List<Integer> voters, List<Integer> learners, int preferredLeader) {
+public record Membership(List<Integer> voters, List<Integer> learners, int preferredLeader, List<Integer> tieBreakers) {
     public static final int MAX_NODE_ID = 65_535;
 
     /** The membership of a replica that has not yet learned one. */
@@ -22,6 +26,13 @@ public record Membership(List<Integer> voters, List<Integer> learners, int prefe
     public Membership {
         voters = voters.stream().sorted().toList();
         learners = learners.stream().sorted().toList();
+        // A report from release 0.2.0 or earlier lacks this component.
+        tieBreakers = List.copyOf(Objects.requireNonNullElse(tieBreakers, List.of()));
+        if (!tieBreakers.isEmpty()
+                && 2 * voters.stream().filter(tieBreakers::contains).count() != voters.size()) {
+            throw new MalformedDataException(
+                    "tieBreakers must be half of the voters: tieBreakers=%s, voters=%s".formatted(tieBreakers, voters));
+        }
         long validCount = Stream.concat(voters.stream(), learners.stream())
                 .filter(nodeId -> nodeId >= 1 && nodeId <= MAX_NODE_ID)
                 .distinct()
@@ -34,6 +45,10 @@ public record Membership(List<Integer> voters, List<Integer> learners, int prefe
             throw new MalformedDataException("preferredLeader must be 0 or a voter: preferredLeader=%d, voters=%s"
                     .formatted(preferredLeader, voters));
         }
+    }
+
+    public Membership(List<Integer> voters, List<Integer> learners, int preferredLeader) {
+        this(voters, learners, preferredLeader, List.of());
     }
 
     public static Membership ofVoters(List<Integer> voters, int preferredLeader) {
@@ -57,8 +72,22 @@ public record Membership(List<Integer> voters, List<Integer> learners, int prefe
         return voters.size() / 2 + 1;
     }
 
+    /** Returns whether the voters that pass {@code isCounted} form a quorum. */
+    public boolean isQuorum(IntPredicate isCounted) {
+        int voterCount = 0;
+        for (int nodeId : voters) {
+            voterCount += isCounted.test(nodeId) ? 1 : 0;
+        }
+        return voterCount >= getQuorumSize()
+                || (!tieBreakers.isEmpty() && tieBreakers.stream().allMatch(isCounted::test));
+    }
+
+    Membership withTieBreakers(List<Integer> nodeIds) {
+        return new Membership(voters, learners, preferredLeader, nodeIds);
+    }
+
     Membership addLearner(int nodeId) {
-        return new Membership(voters, addNode(learners, nodeId), preferredLeader);
+        return new Membership(voters, addNode(learners, nodeId), preferredLeader, tieBreakers);
     }
 
     Membership promoteLearner(int nodeId) {
@@ -69,7 +98,8 @@ public record Membership(List<Integer> voters, List<Integer> learners, int prefe
         return new Membership(
                 removeNode(voters, nodeId),
                 removeNode(learners, nodeId),
-                preferredLeader == nodeId ? 0 : preferredLeader);
+                preferredLeader == nodeId ? 0 : preferredLeader,
+                isVoter(nodeId) ? List.of() : tieBreakers);
     }
 
     public byte[] encode() {
@@ -77,12 +107,18 @@ public record Membership(List<Integer> voters, List<Integer> learners, int prefe
         writeNodes(writer, voters);
         writeNodes(writer, learners);
         writer.writeVarLong(preferredLeader);
+        if (!tieBreakers.isEmpty()) {
+            writeNodes(writer, tieBreakers);
+        }
         return writer.toByteArray();
     }
 
     public static Membership decode(byte[] bytes) {
         var reader = new ByteReader(bytes);
         var membership = new Membership(readNodes(reader), readNodes(reader), reader.readVarInt());
+        if (reader.getRemainingBytes() > 1) {
+            membership = membership.withTieBreakers(readNodes(reader));
+        }
         if (reader.hasRemaining()) {
             throw new MalformedDataException("membership has trailing bytes: count=" + reader.getRemainingBytes());
         }

@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -32,6 +33,7 @@ final class MembershipChange {
         }
         if (!leader.transfer.isActive()) {
             planLearnerRemoval()
+                    .or(this::planTieBreakerReset)
                     .or(this::planVoterRemoval)
                     .or(this::planLearnerAddition)
                     .or(this::planPromotion)
@@ -53,8 +55,16 @@ final class MembershipChange {
         return current.voters().stream()
                 .filter(nodeId -> isSurplus(nodeId) && nodeId != replica.shard.nodeId)
                 .min(Comparator.comparing(followers::isCaughtUp))
-                .map(current::removeMember)
+                // A majority of the remaining voters need not overlap the tie-breakers, so their quorum ends first.
+                .map(nodeId -> current.tieBreakers().contains(nodeId)
+                        ? current.withTieBreakers(List.of())
+                        : current.removeMember(nodeId))
                 .filter(this::hasCaughtUpQuorum);
+    }
+
+    private Optional<Membership> planTieBreakerReset() {
+        return Optional.of(current.withTieBreakers(List.of()))
+                .filter(next -> !hasSurplusVoter() && !next.equals(current) && hasCaughtUpQuorum(next));
     }
 
     private Optional<Membership> planLearnerAddition() {
@@ -68,15 +78,26 @@ final class MembershipChange {
         return current.learners().stream()
                 .filter(nodeId -> !hasSurplusVoter() && target.isVoter(nodeId) && followers.isCaughtUp(nodeId))
                 .findFirst()
-                .map(current::promoteLearner)
+                .map(this::promoteLearner)
                 .filter(this::hasCaughtUpQuorum);
+    }
+
+    /** The old and the new voter often share a rack, whose failure must not take the quorum. */
+    private Membership promoteLearner(int nodeId) {
+        List<Integer> stayingVoters =
+                current.voters().stream().filter(target::isVoter).toList();
+        boolean isReplacement =
+                current.voters().size() == 3 && target.voters().size() == 3 && stayingVoters.size() == 2;
+        return current.promoteLearner(nodeId)
+                .withTieBreakers(isReplacement && replica.shard.host.isVersion3Active() ? stayingVoters : List.of());
     }
 
     private Optional<Membership> planPreferredLeader() {
         int preferredLeader = current.isVoter(target.preferredLeader()) ? target.preferredLeader() : 0;
         return preferredLeader == current.preferredLeader()
                 ? Optional.empty()
-                : Optional.of(new Membership(current.voters(), current.learners(), preferredLeader));
+                : Optional.of(
+                        new Membership(current.voters(), current.learners(), preferredLeader, current.tieBreakers()));
     }
 
     private void handOverIfSurplus() {
@@ -94,6 +115,6 @@ final class MembershipChange {
     }
 
     private boolean hasCaughtUpQuorum(Membership membership) {
-        return membership.voters().stream().filter(followers::isCaughtUp).count() >= membership.getQuorumSize();
+        return membership.isQuorum(followers::isCaughtUp);
     }
 }

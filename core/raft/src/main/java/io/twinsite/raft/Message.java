@@ -57,6 +57,9 @@ sealed interface Message {
             boolean isAuthoritative)
             implements Message {}
 
+    /** Precedes a {@link Report} from cluster version 3. See {@link ForkDetector#listTermStarts}. */
+    record TermStarts(List<LogPosition> positions) implements Message {}
+
     /** States that an entry appended after the receiver's boot was committed without the receiver. */
     record Admission(long barrierIndex) implements FromLeader {}
 

@@ -23,6 +23,7 @@ import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Encodes a {@link Message} as a type byte followed by its fields, with integers as varints. */
 final class MessageCodec {
@@ -43,6 +44,7 @@ final class MessageCodec {
     private static final int SNAPSHOT_CHUNK = 15;
     private static final int SNAPSHOT_PROGRESS = 16;
     private static final int SNAPSHOT_ABORTED = 17;
+    private static final int TERM_STARTS = 18;
 
     /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
     private static final long REQUESTED_SNAPSHOT_ID = 0;
@@ -107,6 +109,10 @@ final class MessageCodec {
                 writeTypeAndCounter(writer, SNAPSHOT_PROGRESS, REQUESTED_SNAPSHOT_ID);
                 writer.writeVarLong(request.minIndex());
             }
+            case Message.TermStarts(List<LogPosition> positions) -> {
+                writeTypeAndCounter(writer, TERM_STARTS, positions.size());
+                positions.forEach(position -> position.writeTo(writer));
+            }
             case SnapshotAborted aborted -> writeTypeAndCounter(writer, SNAPSHOT_ABORTED, aborted.snapshotId());
         }
     }
@@ -140,6 +146,10 @@ final class MessageCodec {
             case SNAPSHOT_CHUNK ->
                 new SnapshotChunk(reader.readCounter(), reader.readCounter(), reader.readBoolean(), reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
+            case TERM_STARTS ->
+                new Message.TermStarts(Stream.generate(() -> LogPosition.readFrom(reader))
+                        .limit(reader.readCount())
+                        .toList());
             case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);
         };

@@ -65,12 +65,6 @@ final class PeerTable {
 
     /** Returns whether the voters that are reachable, or local, and pass {@code isCounted} form a quorum. */
     boolean hasReachableQuorum(Membership membership, IntPredicate isCounted) {
-        int voterCount = 0;
-        for (int nodeId : membership.voters()) {
-            Peer peer = findPeer(nodeId);
-            boolean isReachable = nodeId == shard.nodeId || (peer != null && peer.isReachable());
-            voterCount += isReachable && isCounted.test(nodeId) ? 1 : 0;
-        }
-        return voterCount >= membership.getQuorumSize();
+        return membership.isQuorum(nodeId -> isReachable(nodeId) && isCounted.test(nodeId));
     }
 }

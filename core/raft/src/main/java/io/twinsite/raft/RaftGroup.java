@@ -214,10 +214,13 @@ final class RaftGroup implements ReplicatedLog {
             return;
         }
         boolean isValidInAnyTerm = message instanceof ReportRequest
-                || (message instanceof Report && RecoveryEpochs.isSameEpoch(term, replica.getTerm()));
+                || ((message instanceof Report || message instanceof Message.TermStarts)
+                        && RecoveryEpochs.isSameEpoch(term, replica.getTerm()));
         if (term == replica.getTerm() || isValidInAnyTerm) {
             dispatchMessage(sender, message);
-            onLogProgress();
+            if (!salvage.isRunning()) {
+                onLogProgress();
+            }
         } else if (message instanceof Message.Request) {
             describeLeadership(sender);
         }
@@ -356,6 +359,7 @@ final class RaftGroup implements ReplicatedLog {
             }
             case ReportRequest() -> onReportRequest(sender);
             case Report report -> onReport(sender, report);
+            case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkPositions(positions);
         }
     }
 
@@ -366,6 +370,7 @@ final class RaftGroup implements ReplicatedLog {
         }
         // The report may let a voter with an old disk elect a log that lacks committed entries.
         markHistoryUnconfirmed();
+        election.onReportRequested();
         recovery.sendReport(sender);
         if (leader != null) {
             leader.requestProbe(sender);
@@ -388,12 +393,14 @@ final class RaftGroup implements ReplicatedLog {
             throw new IllegalStateException("two leaders in one term: groupId=%d, term=%d, otherLeaderId=%d"
                     .formatted(replica.groupId, replica.getTerm(), sender.nodeId));
         }
-        if (replica.getMemberships().isKnown()) {
+        boolean isForked = recovery.forks.checkLeaderMessage(message);
+        if (replica.getMemberships().isKnown() && !isForked) {
             election.onLeaderKnown();
             recordFirstLeader();
             follower.receive(sender, message);
         } else {
             // Invariant: a replica that holds data knows whom to ask whether it has been removed.
+            // A forked replica needs the membership of the leader's branch.
             replica.send(sender, new ReportRequest());
         }
     }
@@ -413,6 +420,10 @@ final class RaftGroup implements ReplicatedLog {
         if (leader != null) {
             return;
         }
+        if (mustLeaveBranch(sender, report.memberships())) {
+            resetReplica(() -> replica.adoptCommitted(report.memberships().committed()));
+            return;
+        }
         recordReport(sender, replica.getHistoryId(), report);
         // A new learner is in no membership of its own log yet, so only its leader can declare it removed.
         boolean mayDeclareRemoval = follower.getLeaderId() == 0 || follower.getLeaderId() == sender.nodeId;
@@ -424,6 +435,18 @@ final class RaftGroup implements ReplicatedLog {
         } else if (follower.getLeaderId() == 0) {
             discardSupersededPromotion(sender.nodeId, report);
         }
+    }
+
+    /** A branch yields to one that has committed an entry in the present term, or a later one that excludes the replica. */
+    private boolean mustLeaveBranch(Peer sender, MembershipHistory reported) {
+        LogPosition committed = reported.committed().position();
+        // A replica that a forced recovery has emptied still reports its position in the abandoned epoch.
+        if (!RecoveryEpochs.isSameEpoch(committed.term(), replica.getTerm())) {
+            return false;
+        }
+        recovery.forks.checkPositions(List.of(committed));
+        return recovery.forks.isTermOfLaterBranch(committed.term())
+                && (committed.term() == replica.getTerm() || !reported.hasMember(shard.nodeId));
     }
 
     /**
@@ -487,6 +510,7 @@ final class RaftGroup implements ReplicatedLog {
         salvage.saveWrites(() -> {
             forcedMembership = null; // It was planned for the discarded data.
             recovery.markDiskUnverified();
+            recovery.forks.forgetFork();
             discardData();
             markHistoryUnconfirmed();
             onDiscarded.run();

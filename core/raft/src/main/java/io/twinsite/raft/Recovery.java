@@ -19,6 +19,7 @@ final class Recovery {
     private static final int EMPTY_GROUP_POLLS_PER_TIMEOUT = 4;
 
     final ReportTable reports;
+    final ForkDetector forks;
     private final Replica replica;
     private final RaftContext shard;
     private final BooleanSupplier isAuthoritative;
@@ -35,6 +36,7 @@ final class Recovery {
         this.replica = replica;
         this.shard = replica.shard;
         this.reports = new ReportTable(replica);
+        this.forks = new ForkDetector(replica);
         this.isAuthoritative = isAuthoritative;
     }
 
@@ -92,6 +94,9 @@ final class Recovery {
     void sendReport(Peer peer) {
         MembershipHistory memberships = replica.getMemberships().withCommitted(replica.getCommittedRecord());
         LogPosition unmatchedEnd = findUnmatchedLogEnd();
+        if (shard.host.isVersion3Active() && replica.getCommitIndex() > 0) {
+            replica.sendWhenDurable(peer, new Message.TermStarts(forks.listTermStarts()));
+        }
         replica.sendWhenDurable(
                 peer,
                 new Report(

@@ -13,11 +13,26 @@ public final class RecoveryEpochs {
     /** Three voters, and a replica that is replacing one of them. */
     private static final int MAX_MEMBER_COUNT = 4;
 
+    /** 2026-01-01. An election count holds the seconds of the following 33 years. */
+    private static final long ELECTION_COUNT_ORIGIN_SECONDS = 1_767_225_600;
+
+    /** Leaves 16 million elections to a group that has restarted with a clock far in the future. */
+    private static final long MAX_RESTART_ELECTION_COUNT = (1L << ELECTION_COUNTER_BITS) - (1 << 24);
+
     private RecoveryEpochs() {}
 
     /** Returns the low bits of {@code term}, which keep rising across epochs and are small enough to be summed. */
     public static long getElectionCount(long term) {
         return term & ((1L << ELECTION_COUNTER_BITS) - 1);
+    }
+
+    /**
+     * Returns a later term of the same epoch. Old disks have forgotten the terms since their copy, so wall time makes the
+     * result exceed those. Only the detection of forks relies on that.
+     */
+    static long createTermAfterRestart(long currentTerm, long wallSeconds) {
+        long electionCount = Math.clamp(wallSeconds - ELECTION_COUNT_ORIGIN_SECONDS, 0, MAX_RESTART_ELECTION_COUNT);
+        return Math.max(currentTerm + 1, (getEpoch(currentTerm) << ELECTION_COUNTER_BITS) + electionCount);
     }
 
     static long getEpoch(long term) {

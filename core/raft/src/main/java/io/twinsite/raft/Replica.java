@@ -36,6 +36,9 @@ final class Replica {
 
     private long appliedIndex;
 
+    /** The engine had applied the local log up to here at the boot, when {@link #commitIndex} starts lower. */
+    private long bootAppliedIndex;
+
     /** Why only a snapshot can advance the state machine. The log stays, so the replica still votes and acknowledges. */
     private @Nullable String damage;
 
@@ -66,6 +69,12 @@ final class Replica {
             writeState();
         }
         completeInterruptedWrites(state);
+        // A snapshot's position is adopted before its import, so a log that holds this position matches the engine.
+        if (isInitialized
+                && log.getLostIndex() == 0
+                && log.hasEntry(memberships.committed().position())) {
+            bootAppliedIndex = Math.min(appliedIndex, log.getLastIndex());
+        }
     }
 
     long getHistoryId() {
@@ -90,6 +99,11 @@ final class Replica {
 
     long getCommitIndex() {
         return commitIndex;
+    }
+
+    /** Returns the last index of the local log that a leader or the engine has shown to be committed. */
+    long getLastCommittedLogIndex() {
+        return Math.max(commitIndex, Math.min(bootAppliedIndex, log.getLastIndex()));
     }
 
     long getAppliedIndex() {
@@ -446,6 +460,7 @@ final class Replica {
         log.resetTo(base);
         forgetDamagedLogEnd();
         commitIndex = base.index();
+        bootAppliedIndex = 0;
         appliedIndex = base.index();
         setMemberships(memberships.retainPending(this::isInLog));
     }

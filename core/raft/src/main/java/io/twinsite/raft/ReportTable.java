@@ -95,10 +95,7 @@ final class ReportTable {
     /** Returns whether so many voters need a leader to rebuild them that the others cannot elect one. */
     boolean isMajorityLost() {
         Membership membership = replica.getMemberships().getLatest();
-        long remainingCount = membership.voters().stream()
-                .filter(nodeId -> !needsRebuild(nodeId))
-                .count();
-        return !replica.isEmpty() && remainingCount < membership.getQuorumSize();
+        return !replica.isEmpty() && !membership.isQuorum(nodeId -> !needsRebuild(nodeId));
     }
 
     /** Returns whether a member holds a history that started after this replica's. */

@@ -115,8 +115,7 @@ final class StatusReporter {
                 .toList();
         boolean lacksReportedEntries =
                 !group.election.isLogComplete() && reports.findMissingNodes().isEmpty();
-        if (membership.voters().size() - unavailableVoters.size() < membership.getQuorumSize()
-                && !lacksReportedEntries) {
+        if (!membership.isQuorum(nodeId -> !unavailableVoters.contains(nodeId)) && !lacksReportedEntries) {
             return new Diagnosis(BlockedCause.QUORUM_UNAVAILABLE, unavailableVoters);
         }
         return group.election.isLogComplete()

@@ -66,6 +66,7 @@ class FrameTest {
             new SnapshotOffer(14, POSITION, RECORD),
             new SnapshotChunk(14, 2, true, new byte[] {3}),
             new SnapshotProgress(14, 3),
+            new Message.TermStarts(List.of(new LogPosition(3, 9), new LogPosition(1, 2))),
             new SnapshotAborted(14));
     private static final Frame FRAME = new Frame(
             new FrameHeader(1, 2, 3, 4, true, 0, true),

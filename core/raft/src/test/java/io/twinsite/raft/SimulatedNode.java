@@ -174,6 +174,7 @@ final class SimulatedNode implements RaftHost {
 
     @Override
     public Salvage startSalvage(int groupId) {
+        cluster.countEvent("salvage started");
         return new Salvage() {
             @Override
             public boolean prepareForEntry() {

@@ -165,11 +165,11 @@ public final class SiteReplicas {
         Stream<Integer> followers = leader.status().followers().stream()
                 .filter(FollowerStatus::isCaughtUp)
                 .map(FollowerStatus::nodeId);
-        long voterCount = Stream.concat(Stream.of(leader.node()), followers)
-                .filter(node -> membership.isVoter(node) && !nodes.contains(node))
-                .filter(node -> !isRecovering(node, leader.status().groupId()))
-                .count();
-        return voterCount >= membership.getQuorumSize();
+        List<Integer> remainingNodes = Stream.concat(Stream.of(leader.node()), followers)
+                .filter(node -> !nodes.contains(node)
+                        && !isRecovering(node, leader.status().groupId()))
+                .toList();
+        return membership.isQuorum(remainingNodes::contains);
     }
 
     /** The leader knows how much of the log a follower holds, but not how much of it the follower has applied. */

@@ -90,13 +90,13 @@ final class Linearizability implements Invariant {
     // A voter that is stopped or recovering may have synced the entry before its fault.
     private static boolean mayBeDurableOnQuorum(List<Replica> replicas, GroupStatus status) {
         var membership = status.membership();
-        long lackingCount = replicas.stream()
-                .filter(replica -> membership.isVoter(replica.node().getId().number()))
+        List<Integer> lackingNodes = replicas.stream()
                 .filter(replica -> !replica.getRaftStatus().isRecovering())
                 .filter(replica ->
                         replica.getShard().getRaft().getDurableIndex(status.groupId()) < status.commitIndex())
-                .count();
-        return membership.voters().size() - lackingCount >= membership.getQuorumSize();
+                .map(replica -> replica.node().getId().number())
+                .toList();
+        return membership.isQuorum(node -> !lackingNodes.contains(node));
     }
 
     private void checkOperation(Operation operation, long maxChangeSequence) {

@@ -1,0 +1,126 @@
+package io.twinsite.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.raft.SimulatedNode.Disk;
+import io.twinsite.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Covers groups that several old disks have forked, so that two branches have one history ID. */
+class ForkedGroupTest {
+    private static final int GROUP = 0;
+    private static final long DOWNTIME_MILLIS = 10_000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.startConverged(5, RaftSettings.createDefault(1));
+    private final List<SimulatedNode> initialNodes = cluster.nodes.subList(0, 3);
+    private final List<SimulatedNode> addedNodes = cluster.nodes.subList(3, 5);
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 10", "3, 0, 10", "1, 3, 5", "3, 3, 100", "1, 3, 100"})
+    void rebuildsNewerDiskThatReturnsAfterRestoreOfWholeGroup(int nodeId, int extraRestartCount, int valueCount) {
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        for (int count = 0; count <= extraRestartCount; count++) {
+            restartNodes(initialNodes, copyInitialDisks());
+            commitAndFlush(10);
+        }
+        Disk abandonedDisk = cluster.getNode(nodeId).copyDisk();
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(valueCount);
+        List<Long> expectedValues = List.copyOf(cluster.getValues(2, GROUP));
+
+        restartNodes(List.of(cluster.getNode(nodeId)), List.of(abandonedDisk));
+
+        commitAndFlush(1);
+        assertThat(cluster.getValues(nodeId, GROUP)).containsSequence(expectedValues);
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void salvagesReplicasThatGroupOfObsoleteMembershipReplaces() {
+        startObsoleteGroup();
+        cluster.invariants.clearHistory();
+        cluster.commitValues(GROUP, 100);
+
+        addedNodes.forEach(SimulatedNode::startProcess);
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started")).isEqualTo(addedNodes.size());
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "leader of the obsolete membership")
+    void obsoleteMembershipWaitsForUnreachableMembers() {
+        startObsoleteGroup();
+
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+
+        assertThat(cluster.findLeaderId(GROUP))
+                .as("leader of the obsolete membership")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "salvaged replicas")
+    void salvagesReplacedReplicasAfterOtherBranchHasCompactedItsLog() {
+        startObsoleteGroup();
+        cluster.invariants.clearHistory();
+        commitAndFlush(100);
+        initialNodes.forEach(node -> node.compactLogs(true));
+
+        addedNodes.forEach(SimulatedNode::startProcess);
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started"))
+                .as("salvaged replicas")
+                .isEqualTo(addedNodes.size());
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "StateMachineSafety")
+    void keepsEntriesThatOnlyTwoRestoredDisksHeld() {
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        cluster.network.isolateNode(3);
+        long value = cluster.commitValues(GROUP, 10);
+
+        restartNodes(initialNodes.subList(0, 2), copies);
+        cluster.network.healLinks();
+
+        commitAndFlush(1);
+        assertThat(cluster.getValues(3, GROUP)).contains(value);
+    }
+
+    private void startObsoleteGroup() {
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        cluster.waitUntil(() -> cluster.advanceMembership(GROUP, Membership.ofVoters(List.of(1, 4, 5), 4)));
+        commitAndFlush(10);
+        addedNodes.forEach(SimulatedNode::killProcess);
+        restartNodes(initialNodes, List.of(copies.get(0), copies.get(1), Disk.createEmpty()));
+    }
+
+    private List<Disk> copyInitialDisks() {
+        return initialNodes.stream().map(SimulatedNode::copyDisk).toList();
+    }
+
+    private void commitAndFlush(int valueCount) {
+        cluster.waitUntilConverged();
+        cluster.commitValues(GROUP, valueCount);
+        cluster.waitUntilConverged();
+        cluster.nodes.forEach(SimulatedNode::flushEngine);
+    }
+
+    private void restartNodes(List<SimulatedNode> nodes, List<Disk> disks) {
+        nodes.forEach(SimulatedNode::killProcess);
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.get(index).replaceDisk(disks.get(index));
+        }
+        nodes.forEach(SimulatedNode::startProcess);
+    }
+}
