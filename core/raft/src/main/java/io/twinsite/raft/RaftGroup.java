@@ -420,7 +420,7 @@ final class RaftGroup implements ReplicatedLog {
         if (leader != null) {
             return;
         }
-        if (mustLeaveBranch(sender, report.memberships())) {
+        if (mustLeaveBranch(report.memberships())) {
             resetReplica(() -> replica.adoptCommitted(report.memberships().committed()));
             return;
         }
@@ -438,7 +438,7 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     /** A branch yields to one that has committed an entry in the present term, or a later one that excludes the replica. */
-    private boolean mustLeaveBranch(Peer sender, MembershipHistory reported) {
+    private boolean mustLeaveBranch(MembershipHistory reported) {
         LogPosition committed = reported.committed().position();
         // A replica that a forced recovery has emptied still reports its position in the abandoned epoch.
         if (!RecoveryEpochs.isSameEpoch(committed.term(), replica.getTerm())) {

@@ -35,8 +35,8 @@ final class Recovery {
     Recovery(Replica replica, BooleanSupplier isAuthoritative) {
         this.replica = replica;
         this.shard = replica.shard;
-        this.reports = new ReportTable(replica);
         this.forks = new ForkDetector(replica);
+        this.reports = new ReportTable(replica);
         this.isAuthoritative = isAuthoritative;
     }
 

@@ -95,6 +95,31 @@ class ForkedGroupTest {
         assertThat(cluster.getValues(3, GROUP)).contains(value);
     }
 
+    @Test
+    @ExpectedFailure(messagePattern = "StateMachineSafety")
+    void keepsEntriesIfNodesReachDifferentProcessesUnderOneName() {
+        commitAndFlush(1);
+        SimulatedNode original = cluster.getNode(3);
+        original.pauseProcess(2 * DOWNTIME_MILLIS);
+        var replacement = new SimulatedNode(3, cluster);
+        cluster.nodes.set(2, replacement);
+        cluster.network.cutLink(2, 3);
+        cluster.network.cutLink(3, 2);
+        replacement.startProcess();
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+        cluster.network.isolateNode(2);
+        long value = cluster.commitValues(GROUP, 1);
+
+        List.of(cluster.getNode(1), replacement).forEach(SimulatedNode::killProcess);
+        cluster.nodes.set(2, original);
+        cluster.network.healLinks();
+        cluster.loop.advanceTime(2 * DOWNTIME_MILLIS);
+        cluster.getNode(1).startProcess();
+
+        commitAndFlush(1);
+        assertThat(cluster.getValues(2, GROUP)).contains(value);
+    }
+
     private void startObsoleteGroup() {
         commitAndFlush(1);
         List<Disk> copies = copyInitialDisks();

@@ -1,0 +1,35 @@
+# Old disks forked a group, and the branches mixed
+
+An independent test of the manual's hazards showed two forks. A newer disk returned after a site's restore, and 36 of 96
+writes on two intact disks were lost. Disks from before a move formed a second group, after which nodes crashed and both
+groups lost writes.
+
+Both branches had one history ID and repeated each other's terms, so log matching took different entries for equal ones.
+The first election after a restart now skips to a term derived from the wall time. `ForkDetector` compares a leader's
+entries, and the term boundaries that precede each report, with the local committed entries. The replicas of the earlier
+branch are [salvaged](discarded-replicas.md) and rebuilt. The model lets a candidate skip terms, but contains no forks.
+
+The simulator showed that a replica emptied by a forced recovery reports a position of the abandoned epoch, which is no fork.
+A node with an old log beside a new engine may be rebuilt needlessly.
+
+Test: `ForkedGroupTest`.
+
+## Still open
+
+- A fork is unnoticed once the later branch has compacted its log beyond the earlier one's end. The replicas are then
+  replaced without salvage, and so are entries that a restarted replica does not know to be committed. A durable list of
+  term boundaries would fix the first.
+- If the clocks at a restore are behind those of the abandoned branch's restarts, terms can repeat.
+
+## Undecidable cases
+
+In each row, the reachable nodes have identical disks in both histories, and the second must serve.
+
+| History with a loss | History without one |
+|---|---|
+| C is cut off. A and B are copied, commit a write, and restart from the copies | C is cut off. A and B lose power at the time of the copy |
+| The same, with B's disk empty | The same, and B loses its disk |
+| The same, with B's last commit erased without a trace | The same, and B loses power before that sync |
+| A and B are copied. The group moves to D and E, which stop. A and B restart from the copies and C empty, without the link | D and E were never added. The site loses power, and C its disk |
+
+The merge returns shipped writes. A disk that returns and knows the lost entries as committed is a fork, and is salvaged.
