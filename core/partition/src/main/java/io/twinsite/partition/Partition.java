@@ -20,6 +20,7 @@ import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.salvage.SalvageReinserter;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.salvage.WriteSalvage;
+import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.EntryFragments;
@@ -185,6 +186,16 @@ public final class Partition implements StateMachine {
         return state.getFragments().getRetainedBytes();
     }
 
+    /** Returns whether too few of the partition's replicas have disk space for a put. */
+    public boolean isDiskFull() {
+        return state.getContext().getMergeSpace(state.getPartition()) != MergeSpace.AMPLE;
+    }
+
+    /** See {@link io.twinsite.storage.ShardStorage#hasRoomFor}. */
+    public boolean hasStorageRoomFor(long sizeBytes) {
+        return state.getContext().getStorage().hasRoomFor(sizeBytes);
+    }
+
     public boolean isLeader() {
         return leader != null;
     }
@@ -220,9 +231,12 @@ public final class Partition implements StateMachine {
     // A leader's entries were admitted. A follower may find the last fragments of many entries in one frame.
     @Override
     public boolean canApplyEntry(boolean isReplay) {
-        return leader != null
-                || !(isReplay || state.getFragments().hasIncompleteEntry())
-                || !state.getContext().getStorage().isUnderPressure();
+        boolean isLarge = state.getFragments().hasIncompleteEntry();
+        if (leader != null || !(isReplay || isLarge)) {
+            return true;
+        }
+        return !(isLarge && state.mustYieldToClients())
+                && !state.getContext().getStorage().isUnderPressure();
     }
 
     @Override

@@ -188,6 +188,11 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
+    public boolean hasRoomFor(long sizeBytes) {
+        return !nearOverload;
+    }
+
+    @Override
     public boolean isOverloaded() {
         return overloaded;
     }

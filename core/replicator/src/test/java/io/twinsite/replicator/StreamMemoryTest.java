@@ -97,6 +97,22 @@ class StreamMemoryTest {
     }
 
     @Test
+    void holdsBackLargeBodiesWithinGuaranteedRateWhileTargetIsNearOverload() {
+        var sites = createSitesWithOneTarget(1, 1);
+        SlowStore target = sites.west.stores.getFirst();
+        target.nearOverload = true;
+
+        for (int step = 0; step < 20; step++) {
+            writeToEach(sites, sites.east.stores, 1 << 20);
+            sites.advanceTime(Duration.ofMillis(200));
+        }
+
+        assertThat(target.documents).isEmpty();
+        target.nearOverload = false;
+        sites.drainAndVerify();
+    }
+
+    @Test
     void defersRestOfElidedRangeThatCostsTargetMuch() {
         var sites = createElidingSites();
         SlowStore target = sites.west.stores.getFirst();

@@ -7,6 +7,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.salvage.SalvageStore;
@@ -50,6 +51,7 @@ import io.twinsite.storage.DocumentTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +156,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
+        storeContext.setMergeSpaceFinder(spaceAdmission::getMergeSpace);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
         requestExecutor =
                 new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor());
@@ -455,10 +458,13 @@ public final class Shard implements AutoCloseable {
             replicator.stopPartition(groupId);
             Partition partition = partitions[groupId];
             if (partition != null && partition.isLeader()) {
+                BooleanSupplier isAssisting =
+                        () -> partition.getQueries().getStatus().recoveryState() == RecoveryState.ASSISTING;
                 replicator.startPartition(
                         groupId,
                         new PartitionChangeSource(partition),
-                        new PartitionTargetStore(partition, () -> spaceAdmission.canReceiveStream(groupId)));
+                        new PartitionTargetStore(
+                                partition, () -> spaceAdmission.canReceiveStream(groupId, isAssisting)));
             }
         }
     }

@@ -46,6 +46,9 @@ public interface ShardStorage {
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
 
+    /** Returns whether no flush is due, or {@code sizeBytes} more would not cause {@link #isNearPressure}. */
+    boolean hasRoomFor(long sizeBytes);
+
     /**
      * Starts to receive a snapshot beside the state of {@code partition}. Requires cluster version 2.
      *

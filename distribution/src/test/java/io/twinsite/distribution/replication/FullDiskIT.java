@@ -82,6 +82,18 @@ class FullDiskIT {
     }
 
     @Test
+    void refusesRebuildOfFullSite() {
+        VOLUMES.setUsableBytes(0, EAST_NODES);
+        waitUntilEastRefusesPuts();
+
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getClient("east")
+                        .sendRequest(ApiRequest.post(ApiPaths.SITE_REBUILD).setParameter("site", "east"))
+                        .body())
+                .asString()
+                .contains("a rebuild needs disk space"));
+    }
+
+    @Test
     void refusesNothingWhileOneNodeIsFull() {
         Conditions.waitUntil(
                 "east-1 leads partitions", () -> getFirstNodeStatus().leaderCount() > 0);

@@ -79,6 +79,13 @@ public final class ReplicationRoutes {
                         "a rebuild needs replication to be resumed: site=%s, paused_partition_count=%d"
                                 .formatted(checkedSite.getName(), pausedCount));
             }
+            int fullCount = countStreams(reports, stream -> Boolean.TRUE.equals(stream.diskFull()));
+            if (checkedSite == site && fullCount > 0) {
+                throw new ApiException(
+                        ProblemCode.INVALID_STATE,
+                        "a rebuild needs disk space at the rebuilt site; delete data or add space: site=%s, full_partition_count=%d"
+                                .formatted(site.getName(), fullCount));
+            }
         }
         return executeCommand(Action.REBUILD, StreamControls.UNLIMITED);
     }

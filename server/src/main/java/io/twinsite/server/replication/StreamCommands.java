@@ -16,6 +16,7 @@ import io.twinsite.server.node.NodeServices;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs stream commands and queries at the leaders of all of a site's partitions. Every command is idempotent. */
 final class StreamCommands {
@@ -42,7 +43,11 @@ final class StreamCommands {
 
     record Selection(List<Integer> partitions) {}
 
-    record StreamSummary(RecoveryState recoveryState, boolean paused) {}
+    /** {@code diskFull} is absent from the answers of nodes up to 0.2.0. */
+    record StreamSummary(
+            RecoveryState recoveryState,
+            boolean paused,
+            @Nullable Boolean diskFull) {}
 
     record StreamReport(List<Integer> partitions, List<StreamSummary> streams) implements LeaderRouter.PartialResult {}
 
@@ -113,7 +118,8 @@ final class StreamCommands {
                 selection.partitions(),
                 (_, replica) -> new StreamSummary(
                         replica.getQueries().getStatus().recoveryState(),
-                        replica.getOutboundStream().getControls().paused()));
+                        replica.getOutboundStream().getControls().paused(),
+                        replica.isDiskFull()));
         return new StreamReport(List.copyOf(summaries.keySet()), List.copyOf(summaries.values()));
     }
 

@@ -11,7 +11,6 @@ import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.BatchTask;
-import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
@@ -39,6 +38,7 @@ public final class MergeCoordinator {
     private final DocumentWriter documents;
     private final LockManager locks;
     private final DocumentScan scan;
+    private final ScanAdmission scanAdmission;
     private final DisplacedVersions displacedVersions;
     private final ClockHistory clockHistory;
     private final BatchTask task;
@@ -53,6 +53,7 @@ public final class MergeCoordinator {
         this.documents = documents;
         this.locks = locks;
         this.scan = new DocumentScan(state);
+        this.scanAdmission = new ScanAdmission(state);
         this.displacedVersions = new DisplacedVersions(state, merge);
         this.clockHistory = new ClockHistory(state);
         this.task = new BatchTask(state, this::runBatch);
@@ -269,7 +270,7 @@ public final class MergeCoordinator {
 
     private boolean sendPage(WorkQueue queue) {
         if (state.getCommitted().getStorage().getMutationLog().getSizeBytes() >= MAX_LOG_BYTES
-                || (!merge.isRebuilding() && !hasMemoryForPage())) {
+                || (!merge.isRebuilding() && !scanAdmission.canSendPage())) {
             state.logValue(HeaderField.TRIMMED_SEQUENCE);
             schedulePoll();
             return false;
@@ -281,23 +282,13 @@ public final class MergeCoordinator {
         return true;
     }
 
-    // A page stays on the heap until it has committed, and then until the engine flushes the mutation log.
-    private boolean hasMemoryForPage() {
-        var context = state.getContext();
-        return context.getMergeScanBytes().isAvailable()
-                && !context.getStorage().isNearPressure();
-    }
-
     private void sendDocument(Key key, DocumentMetadata metadata) {
         Content content = state.findContent(key);
         var liveKind = content == null ? Mutation.Kind.MERGE_LOST : Mutation.Kind.MERGE_DOCUMENT;
         var kind = metadata.deleted() ? Mutation.Kind.MERGE_TOMBSTONE : liveKind;
         state.appendMutation(
                 kind, key, metadata.version(), metadata.vector(), content == null ? Content.EMPTY : content);
-        var budget = state.getContext().getMergeScanBytes();
-        long sizeBytes = LeaderState.REQUEST_OVERHEAD_BYTES + (content == null ? 0L : content.getSizeBytes());
-        budget.acquire(sizeBytes);
-        state.addCommitListener(CommitListener.ofEitherOutcome(() -> budget.release(sizeBytes)));
+        scanAdmission.chargeDocument(content == null ? 0 : content.getSizeBytes());
     }
 
     /** Ends the merge, after a rebuild has removed what the other side did not send. Returns whether work remains. */

@@ -14,6 +14,7 @@ import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /** The environment of one shard's partitions. Only the shard's thread may use it. */
@@ -42,6 +43,7 @@ public final class ShardContext {
     private final ResourceLimits resourceLimits;
     private final DeferredReplies deferredReplies;
     private final Budget mergeScanBytes;
+    private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
     private final Budget fragmentBytes;
     private final Budget salvageSlots = new Budget(1);
     private final ChangeRing changeRing;
@@ -194,6 +196,14 @@ public final class ShardContext {
     /** Returns the memory for the documents that merges have read and not yet committed to their streams. */
     public Budget getMergeScanBytes() {
         return mergeScanBytes;
+    }
+
+    public void setMergeSpaceFinder(IntFunction<MergeSpace> mergeSpaceFinder) {
+        this.mergeSpaceFinder = mergeSpaceFinder;
+    }
+
+    public MergeSpace getMergeSpace(int partition) {
+        return mergeSpaceFinder.apply(partition);
     }
 
     /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */

@@ -15,10 +15,13 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RecordTable;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's committed state. */
 public final class AppliedState {
+    private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final int partition;
     private final ShardContext context;
     private final PartitionStorage storage;
@@ -30,6 +33,8 @@ public final class AppliedState {
     private final FeedEpochs changeEpochs = new FeedEpochs();
     private final FeedEpochs conflictEpochs = new FeedEpochs();
     private final ReplicaClock clock;
+    private long yieldStartNanos;
+    private long lastYieldNanos = Long.MIN_VALUE;
 
     /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
     private long loadedSequence;
@@ -99,6 +104,22 @@ public final class AppliedState {
         }
         clock.applyReading(index);
         storage.markApplied(index);
+    }
+
+    /**
+     * Returns whether a follower should leave the engine's remaining room to the shard's clients. It does so only for a
+     * limited time, because nothing slows its leader before the engine is under pressure.
+     */
+    public boolean mustYieldToClients() {
+        if (!context.getStorage().isNearPressure()) {
+            return false;
+        }
+        long nowNanos = context.getMonotonicNanos();
+        if (lastYieldNanos < nowNanos - MAX_YIELD_NANOS) {
+            yieldStartNanos = nowNanos;
+        }
+        lastYieldNanos = nowNanos;
+        return nowNanos - yieldStartNanos < MAX_YIELD_NANOS;
     }
 
     public ReplicaClock getClock() {

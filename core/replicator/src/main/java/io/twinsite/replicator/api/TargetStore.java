@@ -33,11 +33,19 @@ public interface TargetStore {
     /** Returns whether the partition is about to be stopped or has no disk space, so that its source must open the stream again. */
     boolean isClosing();
 
+    /** Like {@link #isClosing()}, for a batch that may need no disk space. */
+    default boolean isClosingFor(List<Mutation> batch) {
+        return isClosing();
+    }
+
     /** Returns whether the store is too far behind to take more. Mutations then wait, and flow control stops the source. */
     boolean isOverloaded();
 
     /** Returns whether a catch-up should slow down, because more of it would make the store refuse local writes. */
     boolean isNearOverload();
+
+    /** Returns whether {@code sizeBytes} more would leave room for local writes. True for any size once the store is idle. */
+    boolean hasRoomFor(long sizeBytes);
 
     /**
      * Starts loading what the resolution of {@code mutation} needs, unless it is in memory.

@@ -13,6 +13,9 @@ final class CommitBudget {
     /** A session's cost is counted in steps of at least this size, and a message up to it may overtake a waiting one. */
     private static final int SMALL_MESSAGE_BYTES = 8 << 10;
 
+    /** The pacer's guaranteed rate counts mutations, so a larger message must also fit the store. */
+    private static final int LARGE_MESSAGE_BYTES = 64 << 10;
+
     /** Up to this use the budget counts as empty, so that small messages cannot starve the largest. */
     private static final long IDLE_BYTES = 4 << 20;
 
@@ -24,6 +27,9 @@ final class CommitBudget {
 
     /** Returns whether a message of {@code sizeBytes} may be applied now. The first session that must wait goes next. */
     boolean tryAdmitMessage(InboundSession session, long sizeBytes) {
+        if (sizeBytes > LARGE_MESSAGE_BYTES && !session.target.hasRoomFor(usedBytes + sizeBytes)) {
+            return false;
+        }
         boolean isNext = waitingSession == null || waitingSession == session;
         boolean hasRoom = usedBytes <= IDLE_BYTES || usedBytes + sizeBytes <= MAX_BYTES;
         if (isNext) {

@@ -89,7 +89,7 @@ public final class Receiver {
         if (session == null || !session.isEstablished()) {
             return List.of();
         }
-        if (session.target.isClosing()) {
+        if (isClosing(session, message)) {
             closeSession(message.partition());
             return List.of();
         }
@@ -117,6 +117,12 @@ public final class Receiver {
         return resolver.getStatus();
     }
 
+    private static boolean isClosing(InboundSession session, Message message) {
+        return message instanceof Message.Batch batch
+                ? session.target.isClosingFor(batch.mutations())
+                : session.target.isClosing();
+    }
+
     private boolean hasMemory(InboundSession session, Message message) {
         long sizeBytes = switch (message) {
             case Message.Batch batch -> batch.sizeBytes();
@@ -127,7 +133,7 @@ public final class Receiver {
             return true;
         }
         // The message will be dropped, and must not hold back its link while a full disk prevents commits.
-        boolean isClosing = session.target.isClosing();
+        boolean isClosing = isClosing(session, message);
         if (isClosing) {
             commitBudget.cancelWait(session);
         }

@@ -51,9 +51,26 @@ public final class PartitionTargetStore implements TargetStore {
         return !admission.admitMutations() || stream.isTransferringLeadership();
     }
 
+    // A site that is being rebuilt from this one sends nothing else, and serves nothing until these have passed.
+    @Override
+    public boolean isClosingFor(List<Mutation> batch) {
+        for (int index = 0; index < batch.size(); index++) {
+            Mutation.Kind kind = batch.get(index).kind();
+            if (kind != Mutation.Kind.MERGE_CONTROL && kind != Mutation.Kind.DICTIONARY) {
+                return isClosing();
+            }
+        }
+        return stream.isTransferringLeadership();
+    }
+
     @Override
     public boolean isNearOverload() {
         return stream.isStorageNearOverload();
+    }
+
+    @Override
+    public boolean hasRoomFor(long sizeBytes) {
+        return partition.hasStorageRoomFor(sizeBytes);
     }
 
     @Override

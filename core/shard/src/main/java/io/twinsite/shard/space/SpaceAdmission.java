@@ -5,7 +5,9 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.BacklogBudget;
+import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.raft.MultiRaft;
+import java.util.function.BooleanSupplier;
 
 /** Decides what one shard's leaders admit, and what its followers store, while disks of the site are full. */
 public final class SpaceAdmission {
@@ -39,12 +41,22 @@ public final class SpaceAdmission {
     /**
      * Returns whether the leader of {@code partition} may take the other site's mutations. A full site whose own backlog
      * became overdue gives them the upper half of the reserve: the other site may be full too, and frees as much as it
-     * delivers, so one of the two always has room. That outlasts this site's backlog, which may drain first.
+     * delivers, so one of the two always has room. That outlasts this site's backlog, which may drain first. So does a
+     * partition that assists the recovery of the other site, which refuses reads until the merge ends.
      */
-    public boolean canReceiveStream(int partition) {
+    public boolean canReceiveStream(int partition, BooleanSupplier isAssistingRecovery) {
         isSharingReserve = site.hasFullNode() && (isSharingReserve || backlog.isOverdue());
         return !site.hasFullNode()
-                || hasQuorumBelow(partition, isSharingReserve ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
+                || hasQuorumBelow(
+                        partition,
+                        isSharingReserve || isAssistingRecovery.getAsBoolean() ? SpaceLevel.CRITICAL : SpaceLevel.FULL);
+    }
+
+    public MergeSpace getMergeSpace(int partition) {
+        if (!site.hasFullNode() || hasQuorumBelow(partition, SpaceLevel.FULL)) {
+            return MergeSpace.AMPLE;
+        }
+        return hasQuorumBelow(partition, SpaceLevel.EXHAUSTED) ? MergeSpace.SCARCE : MergeSpace.NONE;
     }
 
     /** See {@link io.twinsite.raft.RaftHost#canStoreEntries}. */

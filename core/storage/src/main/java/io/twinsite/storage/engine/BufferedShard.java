@@ -159,6 +159,13 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
+    public boolean hasRoomFor(long sizeBytes) {
+        long byteCount = unflushedBytes.getByteCount();
+        return byteCount < options.flushBytes()
+                || (byteCount + sizeBytes) / (PRESSURE_FLUSH_MULTIPLE - 1) <= options.flushBytes();
+    }
+
+    @Override
     public boolean isNearPressure() {
         return unflushedBytes.getByteCount() / (PRESSURE_FLUSH_MULTIPLE - 1) > options.flushBytes();
     }

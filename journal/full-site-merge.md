@@ -1,0 +1,16 @@
+# A full site blocked the other's recovery
+
+**Found by** an independent test of the operator's tools. West's disks were just below their reserve, and east started from
+empty disks. East answered 503 until west had room, although west only had to send. `site rebuild west` was accepted, and
+then refused the deletes that would have freed space.
+
+**Cause.** A merge's control entries travel in the stream, and a full site refused all of that.
+
+**Fix.** A full site takes control entries and dictionaries. While it assists a recovery it also takes the other entries, down
+to half its reserve. Its scan now runs on a full disk, so there a shard has only 8 MiB, or one document, of copies in its
+logs. `site rebuild` refuses a full site.
+
+**Still open.** Below half the reserve a site takes no documents, so a restored or recovered site, which sends its own, still
+waits for space there.
+
+**Tests.** `FullSiteMergeTest` and `FullDiskIT.refusesRebuildOfFullSite`.
