@@ -10,6 +10,7 @@ failure was discarded, because no client waited.
 - Any other failure is logged with the request and the error. Its reason is `not_applicable`, or `lock_holder` before cluster
   version 3. The document does not change, so the lock record reserves the timestamp for the record's ID.
 
+An import is the exception: it fails without a record, which would show a site-local attribute to the other site.
 Applying an attribute write behind a delete was rejected: it would revive the document.
 
 Tests: `QueuedWriteOutcomeTest` and `ExtremeWriteTest`.

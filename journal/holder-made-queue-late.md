@@ -7,4 +7,4 @@ An independent test of the charges for queued writes found two actions of a hold
 - The holder added 60 KB of local attributes. Each of 60,000 increments logged them again, for 20 s in all. A drain now logs them only with the
   last write of each Raft entry, which is applied atomically. No format changes.
 
-Tests: `RewriteCostTest.readsNoRetainedBodyForImportsThatLoseToDelete` and `logsLocalAttributesThatHolderAddsOncePerBatch`.
+Tests: `RewriteCostTest.readsNoRetainedBodyForImportsBehindHoldersDelete` and `logsLocalAttributesThatHolderAddsOncePerBatch`.

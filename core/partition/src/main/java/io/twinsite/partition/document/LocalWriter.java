@@ -121,8 +121,7 @@ public final class LocalWriter {
     public boolean isBlindWrite(Request.Write write) {
         boolean isLocalEdit = write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits();
         return switch (write.condition().kind()) {
-            case NONE -> !isLocalEdit || documents.getMetadata(write.key()).deleted();
-            case EXISTS -> !isLocalEdit;
+            case NONE, EXISTS -> !isLocalEdit;
             case ABSENT, CAS -> false;
         };
     }
@@ -228,10 +227,6 @@ public final class LocalWriter {
             throws RequestException {
         if (!write.update().keepsContent()) {
             return createContent(write.key(), write.update());
-        }
-        if (write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits()) {
-            // It loses only to a delete, and no content could show it.
-            throw new RequestException(Failures.ofNotFound(write.key()));
         }
         if (base == null) {
             throw new RequestException(

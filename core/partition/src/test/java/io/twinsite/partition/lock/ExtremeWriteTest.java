@@ -13,6 +13,7 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.document.RequestValidator;
 import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.TestSite;
 import java.time.Duration;
@@ -118,6 +119,7 @@ class ExtremeWriteTest {
         long acknowledgedCount = createWrites(seed, /* replyWhenQueued= */ true).stream()
                 .filter(write -> write.condition()
                         .equals(write.update() instanceof Update.Put ? Condition.NONE : Condition.EXISTS))
+                .filter(write -> !isImport(write))
                 .filter(write -> site.executeRequest(write).getResponse() instanceof Response.Queued)
                 .count();
         Request release = List.of(
@@ -134,6 +136,12 @@ class ExtremeWriteTest {
         assertThat(appliedCount + site.listConflicts().size())
                 .isEqualTo(acknowledgedCount)
                 .isPositive();
+    }
+
+    private static boolean isImport(Request.Write write) {
+        return RequestValidator.validateRequest(write) == null
+                && write.update() instanceof Update.Edit edit
+                && edit.needsOnlyMetadata();
     }
 
     private static TestSite createSite() {

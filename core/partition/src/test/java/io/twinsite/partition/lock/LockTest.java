@@ -187,7 +187,8 @@ class LockTest {
 
         east.executeRequest(createDelete(KEY, Condition.ofCas(token)));
 
-        assertThat(upsert.getErrorCode()).isEqualTo(ErrorCode.LOST_TO_HOLDER);
+        assertThat(upsert.getErrorCode()).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(east.listConflicts()).isEmpty();
         assertThat(east.getMetadata(KEY).deleted()).isTrue();
     }
 

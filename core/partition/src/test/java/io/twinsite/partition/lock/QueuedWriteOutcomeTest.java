@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every write that a queue accepts is applied, logged, or answered with its failure. */
+/** Every write that a queue accepts is applied, logged, or answered with its failure. Imports are never logged. */
 class QueuedWriteOutcomeTest {
     private static final Key KEY = Key.of("pallet-7");
     private static final String BODY = "{\"pallets\":[1]}";
@@ -133,19 +133,15 @@ class QueuedWriteOutcomeTest {
 
     @ParameterizedTest
     @EnumSource
-    void appliesOrLogsAcknowledgedImport(HolderAction action) {
+    void appliesImportUnlessHolderDeletesAndLogsNone(HolderAction action) {
         long token = createLockedDocument();
         queueAsync(createEdit(KEY, AttributeEdit.ofUpsert("_seen", "7")));
 
         endLock(token, action);
 
-        if (action == HolderAction.DELETE) {
-            assertThat(listLosers()).singleElement().asString().contains("\"attribute\":\"_seen\",\"value\":\"7\"");
-        } else {
-            assertThat(east.getMetadata(KEY).localAttributes().findJson("_seen"))
-                    .isEqualTo("7");
-            assertThat(listLosers()).isEmpty();
-        }
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_seen"))
+                .isEqualTo(action == HolderAction.DELETE ? null : "7");
+        assertThat(listLosers()).isEmpty();
     }
 
     @ParameterizedTest

@@ -108,7 +108,7 @@ class RewriteCostTest {
     }
 
     @Test
-    void readsNoRetainedBodyForImportsThatLoseToDelete() {
+    void readsNoRetainedBodyForImportsBehindHoldersDelete() {
         east.putDocument(KEY, LARGE_BODY);
         long token = east.lockDocument(KEY);
         queueEdits("scan", 1);
@@ -116,7 +116,8 @@ class RewriteCostTest {
 
         assertRareBodyReads(createDelete(KEY, Condition.ofCas(token)));
 
-        assertThat(east.getStatus().conflictsLost()).isEqualTo(2001);
+        assertThat(east.getStatus().conflictsLost()).isEqualTo(1);
+        assertThat(east.getStatus().deferredCount()).isZero();
     }
 
     @ParameterizedTest
