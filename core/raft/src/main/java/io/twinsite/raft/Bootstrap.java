@@ -63,11 +63,9 @@ final class Bootstrap {
             replica.setHistoryId(createHistoryId(replica.shard));
         }
         long wallSeconds = TimeUnit.MILLISECONDS.toSeconds(replica.shard.getWallMillis());
-        int memberIndex = (int) replica.getMemberships().getLatest().getMembers().stream()
-                .filter(nodeId -> nodeId < replica.shard.nodeId)
-                .count();
-        appendFirstEntry(
-                replica, RecoveryEpochs.createFirstTerm(replica.getTerm(), wallSeconds, memberIndex), membership);
+        int residue = RecoveryEpochs.computeResidue(
+                replica.shard.nodeId, replica.getMemberships().getLatest().getMembers());
+        appendFirstEntry(replica, RecoveryEpochs.createFirstTerm(replica.getTerm(), wallSeconds, residue), membership);
     }
 
     private static long createHistoryId(RaftContext shard) {

@@ -1,5 +1,9 @@
 package io.twinsite.raft;
 
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.stream.Stream;
+
 /**
  * Packs the recovery epoch into the high bits of a term. A forced recovery starts a new epoch, whose terms exceed every
  * term that the abandoned replicas can reach.
@@ -10,8 +14,8 @@ public final class RecoveryEpochs {
     /** Exceeds the elections that a survivor can plausibly have missed. */
     private static final long ELECTION_COUNT_GAP = 1 << 10;
 
-    /** Three voters, and a replica that is replacing one of them. */
-    private static final int MAX_MEMBER_COUNT = 4;
+    /** Also the number of seconds within which two forced recoveries can win in either order. */
+    private static final int RESIDUE_COUNT = 16;
 
     /** 2026-01-01. An election count holds the seconds of the following 33 years. */
     private static final long ELECTION_COUNT_ORIGIN_SECONDS = 1_767_225_600;
@@ -35,6 +39,21 @@ public final class RecoveryEpochs {
         return Math.max(currentTerm + 1, (getEpoch(currentTerm) << ELECTION_COUNTER_BITS) + electionCount);
     }
 
+    /** Returns the residue of {@code nodeId}, or the next one that no lower node of {@code members} has taken. */
+    static int computeResidue(int nodeId, Collection<Integer> members) {
+        var takenResidues = new HashSet<Integer>();
+        int residue = 0;
+        for (int memberId : Stream.concat(
+                        members.stream().filter(id -> id < nodeId).sorted(), Stream.of(nodeId))
+                .toList()) {
+            residue = memberId % RESIDUE_COUNT;
+            while (!takenResidues.add(residue)) {
+                residue = (residue + 1) % RESIDUE_COUNT;
+            }
+        }
+        return residue;
+    }
+
     static long getEpoch(long term) {
         return term >>> ELECTION_COUNTER_BITS;
     }
@@ -45,11 +64,11 @@ public final class RecoveryEpochs {
 
     /**
      * Wall time orders two forced recoveries whose replicas never heard of each other. Their epochs differ even at equal
-     * times, because each is congruent to its replica's {@code memberIndex}.
+     * times, because each has the {@code residue} of its replica.
      */
-    static long createFirstTerm(long currentTerm, long wallSeconds, int memberIndex) {
+    static long createFirstTerm(long currentTerm, long wallSeconds, int residue) {
         long minEpoch = Math.max(getEpoch(currentTerm) + 1, wallSeconds);
-        long epoch = minEpoch + Math.floorMod(memberIndex - minEpoch, MAX_MEMBER_COUNT);
+        long epoch = minEpoch + Math.floorMod(residue - minEpoch, RESIDUE_COUNT);
         return (epoch << ELECTION_COUNTER_BITS) + getElectionCount(currentTerm) + ELECTION_COUNT_GAP;
     }
 }
