@@ -9,6 +9,9 @@ The first election after a restart now skips to a term derived from the wall tim
 entries, and the term boundaries that precede each report, with the local committed entries. The replicas of the earlier
 branch are [salvaged](discarded-replicas.md) and rebuilt. The model lets a candidate skip terms, but contains no forks.
 
+With the present members running, the obsolete group still won the race against their connections. Beside an emptied voter,
+reports therefore end a recovery only ten election timeouts after the boot, which also delays a power loss with a lost disk.
+
 The simulator showed that a replica emptied by a forced recovery reports a position of the abandoned epoch, which is no fork.
 A node with an old log beside a new engine may be rebuilt needlessly.
 
@@ -16,9 +19,8 @@ Test: `ForkedGroupTest`.
 
 ## Still open
 
-- A fork is unnoticed once the later branch has compacted its log beyond the earlier one's end. The replicas are then
-  replaced without salvage, and so are entries that a restarted replica does not know to be committed. A durable list of
-  term boundaries would fix the first.
+- A replica keeps the boundaries of its last 16 terms, until it installs a snapshot. An older fork can be unnoticed. The
+  earlier branch is then replaced without salvage, and so are entries that a restarted replica does not know to be committed.
 - If the clocks at a restore are behind those of the abandoned branch's restarts, terms can repeat.
 
 ## Undecidable cases

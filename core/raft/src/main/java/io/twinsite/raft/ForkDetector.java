@@ -8,7 +8,7 @@ import java.util.List;
  * changing its history ID. The branches have different terms, because of {@link RecoveryEpochs#createTermAfterRestart}.
  */
 final class ForkDetector {
-    private static final int MAX_TERM_START_COUNT = 8;
+    private static final int MAX_TERM_START_COUNT = 16;
 
     private final Replica replica;
     private final GroupLog log;
@@ -21,7 +21,7 @@ final class ForkDetector {
         this.log = replica.log;
     }
 
-    /** Returns the first retained, committed entry of each recent term. */
+    /** Returns the first known committed entry of each recent term, highest first. */
     List<LogPosition> listTermStarts() {
         var positions = new ArrayList<LogPosition>();
         long firstIndex = Math.max(1, log.getBaseIndex());
@@ -30,7 +30,13 @@ final class ForkDetector {
             index = log.findPossibleMatch(new LogPosition(term - 1, index));
             positions.add(new LogPosition(term, index + 1));
         }
-        return positions;
+        for (LogPosition saved : replica.getSavedTermStarts()) {
+            if (!positions.isEmpty() && saved.index() < positions.getLast().index()) {
+                positions.removeIf(position -> position.term() == saved.term());
+                positions.add(saved);
+            }
+        }
+        return positions.stream().limit(MAX_TERM_START_COUNT).toList();
     }
 
     /** Returns whether the present term's leader, which sent {@code message}, is known to be on another branch. */

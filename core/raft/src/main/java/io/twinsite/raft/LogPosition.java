@@ -2,6 +2,8 @@ package io.twinsite.raft;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Identifies a log entry. The natural order is Raft's "more up to date" relation. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
@@ -19,6 +21,15 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(term);
         writer.writeVarLong(index);
+    }
+
+    static void writeList(ByteWriter writer, List<LogPosition> positions) {
+        writer.writeVarLong(positions.size());
+        positions.forEach(position -> position.writeTo(writer));
+    }
+
+    static List<LogPosition> readList(ByteReader reader) {
+        return Stream.generate(() -> readFrom(reader)).limit(reader.readCount()).toList();
     }
 
     static LogPosition readFrom(ByteReader reader) {

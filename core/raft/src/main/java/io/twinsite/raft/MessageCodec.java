@@ -23,7 +23,6 @@ import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Encodes a {@link Message} as a type byte followed by its fields, with integers as varints. */
 final class MessageCodec {
@@ -110,8 +109,8 @@ final class MessageCodec {
                 writer.writeVarLong(request.minIndex());
             }
             case Message.TermStarts(List<LogPosition> positions) -> {
-                writeTypeAndCounter(writer, TERM_STARTS, positions.size());
-                positions.forEach(position -> position.writeTo(writer));
+                writer.writeByte(TERM_STARTS);
+                LogPosition.writeList(writer, positions);
             }
             case SnapshotAborted aborted -> writeTypeAndCounter(writer, SNAPSHOT_ABORTED, aborted.snapshotId());
         }
@@ -146,10 +145,7 @@ final class MessageCodec {
             case SNAPSHOT_CHUNK ->
                 new SnapshotChunk(reader.readCounter(), reader.readCounter(), reader.readBoolean(), reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
-            case TERM_STARTS ->
-                new Message.TermStarts(Stream.generate(() -> LogPosition.readFrom(reader))
-                        .limit(reader.readCount())
-                        .toList());
+            case TERM_STARTS -> new Message.TermStarts(LogPosition.readList(reader));
             case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);
         };

@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isClearPending whether a crash could still restore state machine contents that were discarded
  * @param memberships may list a pending entry that is not in the log, because the record is written first
  * @param damagedLogEnd see {@link Replica#getDamagedLogEnd}; an optional suffix, which releases before 0.2.0 ignore
+ * @param termStarts {@link ForkDetector#listTermStarts} at the last compaction; empty before cluster version 3
  */
 record PersistentState(
         long historyId,
@@ -21,14 +23,21 @@ record PersistentState(
         boolean isInitialized,
         boolean isClearPending,
         MembershipHistory memberships,
-        @Nullable LogPosition damagedLogEnd) {
+        @Nullable LogPosition damagedLogEnd,
+        List<LogPosition> termStarts) {
     static final PersistentState INITIAL =
-            new PersistentState(Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN, null);
+            new PersistentState(Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN, null, List.of());
     private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION_WITH_TERM_STARTS = 3;
 
     byte[] encode() {
         var writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
+        if (termStarts.isEmpty()) {
+            writer.writeByte(FORMAT_VERSION);
+        } else {
+            writer.writeByte(FORMAT_VERSION_WITH_TERM_STARTS);
+            LogPosition.writeList(writer, termStarts);
+        }
         writer.writeLong(historyId);
         writer.writeVarLong(term);
         writer.writeVarLong(bootstrapTerm);
@@ -44,10 +53,11 @@ record PersistentState(
     static PersistentState decode(byte[] bytes) {
         var reader = new ByteReader(bytes);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException(
-                    "unknown Raft state format: version=%d, supportedVersion=%d".formatted(version, FORMAT_VERSION));
+        if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITH_TERM_STARTS) {
+            throw new MalformedDataException("unknown Raft state format: version=%d, supportedVersion=%d"
+                    .formatted(version, FORMAT_VERSION_WITH_TERM_STARTS));
         }
+        List<LogPosition> termStarts = version == FORMAT_VERSION ? List.of() : LogPosition.readList(reader);
         return new PersistentState(
                 reader.readLong(),
                 reader.readCounter(),
@@ -55,6 +65,7 @@ record PersistentState(
                 reader.readBoolean(),
                 reader.readBoolean(),
                 MembershipHistory.readFrom(reader),
-                reader.hasRemaining() ? LogPosition.readFrom(reader) : null);
+                reader.hasRemaining() ? LogPosition.readFrom(reader) : null,
+                termStarts);
     }
 }

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
     private static final int EMPTY_GROUP_POLLS_PER_TIMEOUT = 4;
+    private static final int DISCOVERY_TIMEOUT_COUNT = 10;
 
     final ReportTable reports;
     final ForkDetector forks;
     private final Replica replica;
     private final RaftContext shard;
     private final BooleanSupplier isAuthoritative;
+    private final long discoveryDeadlineMillis;
     private boolean isRecovering = true;
     private long nextRequestMillis;
 
@@ -35,6 +37,8 @@ final class Recovery {
     Recovery(Replica replica, BooleanSupplier isAuthoritative) {
         this.replica = replica;
         this.shard = replica.shard;
+        this.discoveryDeadlineMillis =
+                shard.getNowMillis() + (long) DISCOVERY_TIMEOUT_COUNT * shard.settings.electionTimeoutMillis();
         this.forks = new ForkDetector(replica);
         this.reports = new ReportTable(replica);
         this.isAuthoritative = isAuthoritative;
@@ -188,7 +192,15 @@ final class Recovery {
     private boolean canRecoverByReports() {
         return !reports.needsAdmission(replica.getDiskState())
                 && !isBlockedAsSoleMember()
-                && !reports.hasNewerHistory();
+                && !reports.hasNewerHistory()
+                && !isAwaitingDiscovery();
+    }
+
+    /** An emptied voter may have forgotten a move, whose new members need time to connect to this node. */
+    private boolean isAwaitingDiscovery() {
+        return shard.getNowMillis() < discoveryDeadlineMillis
+                && reports.hasEmptiedVoter()
+                && !reports.isGroupBootstrapping();
     }
 
     private boolean isOfCurrentEpoch(MembershipHistory memberships) {

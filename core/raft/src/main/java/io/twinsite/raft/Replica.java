@@ -46,6 +46,7 @@ final class Replica {
     private boolean isImporting;
     private boolean areLostMembershipsKnown;
     private @Nullable LogPosition damagedLogEnd;
+    private List<LogPosition> savedTermStarts;
 
     Replica(int groupId, RaftContext shard, StateMachine stateMachine) {
         this.groupId = groupId;
@@ -63,6 +64,7 @@ final class Replica {
         this.commitIndex = log.getBaseIndex();
         this.appliedIndex = stateMachine.getAppliedIndex();
         this.damagedLogEnd = state.damagedLogEnd();
+        this.savedTermStarts = state.termStarts();
         if (shard.logStore.isLogEndUncertain(groupId)) {
             damagedLogEnd = isInitialized ? shard.logStore.getLastKnownPosition(groupId) : damagedLogEnd;
             isInitialized = false;
@@ -277,6 +279,17 @@ final class Replica {
         writeState();
     }
 
+    List<LogPosition> getSavedTermStarts() {
+        return savedTermStarts;
+    }
+
+    void saveTermStarts(List<LogPosition> termStarts) {
+        if (!termStarts.equals(savedTermStarts)) {
+            savedTermStarts = termStarts;
+            writeState();
+        }
+    }
+
     void setHistoryId(long newHistoryId) {
         historyId = newHistoryId;
         writeState();
@@ -457,6 +470,7 @@ final class Replica {
     void resetLog(LogPosition base) {
         // The committed position outlives the log: this replica never votes for a log that ends before it.
         setMemberships(memberships.withCommitted(getCommittedRecord()));
+        saveTermStarts(List.of());
         log.resetTo(base);
         forgetDamagedLogEnd();
         commitIndex = base.index();
@@ -585,7 +599,14 @@ final class Replica {
 
     private void writeState() {
         var state = new PersistentState(
-                historyId, term, bootstrapTerm, isInitialized, pendingClearCount > 0, memberships, damagedLogEnd);
+                historyId,
+                term,
+                bootstrapTerm,
+                isInitialized,
+                pendingClearCount > 0,
+                memberships,
+                damagedLogEnd,
+                savedTermStarts);
         shard.logStore.putState(groupId, state.encode());
         shard.durability.recordWrite();
     }

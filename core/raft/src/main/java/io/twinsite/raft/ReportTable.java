@@ -98,6 +98,11 @@ final class ReportTable {
         return !replica.isEmpty() && !membership.isQuorum(nodeId -> !needsRebuild(nodeId));
     }
 
+    /** Returns whether a voter has reported that it lost its disk. */
+    boolean hasEmptiedVoter() {
+        return replica.getMemberships().getLatest().voters().stream().anyMatch(this::needsRebuild);
+    }
+
     /** Returns whether a member holds a history that started after this replica's. */
     boolean hasNewerHistory() {
         return entries.values().stream()

@@ -65,7 +65,6 @@ class ForkedGroupTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "salvaged replicas")
     void salvagesReplacedReplicasAfterOtherBranchHasCompactedItsLog() {
         startObsoleteGroup();
         cluster.invariants.clearHistory();
@@ -118,6 +117,39 @@ class ForkedGroupTest {
 
         commitAndFlush(1);
         assertThat(cluster.getValues(2, GROUP)).contains(value);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "salvaged replicas")
+    void salvagesReplacedReplicasAfterManyTermsOfOtherBranch() {
+        startObsoleteGroup();
+        cluster.invariants.clearHistory();
+        commitAndFlush(100);
+        for (int count = 0; count < 20; count++) {
+            restartNodes(initialNodes, copyInitialDisks());
+            commitAndFlush(1);
+        }
+
+        addedNodes.forEach(SimulatedNode::startProcess);
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started"))
+                .as("salvaged replicas")
+                .isEqualTo(addedNodes.size());
+    }
+
+    @Test
+    void obsoleteMembershipElectsNoLeaderBeforePresentMembersHaveConnected() {
+        startObsoleteGroup();
+        cluster.loop.advanceTime(2_000);
+
+        addedNodes.forEach(SimulatedNode::startProcess);
+
+        cluster.commitValues(GROUP, 1);
+        assertThat(cluster.getStatus(cluster.findLeaderId(GROUP), GROUP)
+                        .membership()
+                        .voters())
+                .containsExactly(1, 4, 5);
     }
 
     private void startObsoleteGroup() {

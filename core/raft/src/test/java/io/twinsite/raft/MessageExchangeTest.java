@@ -54,7 +54,9 @@ class MessageExchangeTest {
 
     MessageExchangeTest() {
         logStore.putState(
-                GROUP, new PersistentState(HISTORY_ID, 0, 0, true, false, MembershipHistory.UNKNOWN, null).encode());
+                GROUP,
+                new PersistentState(HISTORY_ID, 0, 0, true, false, MembershipHistory.UNKNOWN, null, List.of())
+                        .encode());
         raft.bootstrapGroup(GROUP, MEMBERSHIP);
         syncLog();
         raft.tick();

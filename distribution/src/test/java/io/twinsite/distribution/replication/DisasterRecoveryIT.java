@@ -127,6 +127,7 @@ class DisasterRecoveryIT {
                         .asBase64Decoded()
                         .asString(UTF_8)
                         .isEqualTo("load"));
+        waitForKeys("east", "dropped", "load");
         CLUSTER.assertSitesIdentical();
     }
 
