@@ -7,4 +7,7 @@ Conflict reads, feed polls and partition scans now reserve memory from a node-wi
 20 s; an export waits longer. A feed polls for less when memory is short, and long lines are sent in chunks. A lookup of a record above
 16 KiB costs a second call, to learn its size.
 
-Tests: `ConflictApiIT.concurrentReadersOfLargeRecordStopNoNode`, `ReadBudgetTest`.
+A further independent test found that slow readers then starved the others. So exports together get half of the records' budget, a
+listing waits without its merge permit, and a poll can cover fewer partitions.
+
+Tests: `ConflictApiIT.concurrentReadersOfLargeRecordStopNoNode`, `ReadBudgetTest`, `FeedSessionTest`.

@@ -30,8 +30,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -58,6 +60,9 @@ public final class ConflictLog {
     private final LeaderRouter router;
     // Exceeds the largest batch: its byte limit plus one record's two bodies.
     private final ReadBudget contentBudget = ReadBudget.createHeapShare("conflict records", 64 << 20);
+    /** The part of {@link #contentBudget} that all exports together may hold. */
+    private final ReadBudget scanShare = contentBudget.createHalfShare("the records of exports");
+
     private final ReadBudget scanBudget = ReadBudget.createHeapShare("conflict exports", 48 << 20);
     private final Semaphore mergePermits = new Semaphore(MAX_CONCURRENT_MERGES, true);
     private final Procedure<ListQuery, ListResult> listProcedure;
@@ -87,25 +92,18 @@ public final class ConflictLog {
     }
 
     public Page readPage(ConflictQuery query, byte @Nullable [] cursor, int limit, Reservation reservation) {
-        ConflictBatch batch;
-        mergePermits.acquireUninterruptibly();
-        try {
-            List<Integer> partitions = selectPartitions(query.getFilter());
-            var runs = Blocking.mapConcurrently(
-                    query.getSites(), site -> readRuns(query, site, partitions, cursor, limit));
-            batch = ConflictMerger.mergeRuns(
-                    runs.stream().flatMap(List::stream).toList(), limit, Deadline.fromNow(MERGE_TIMEOUT));
-            if (batch.countInlineBytes() > MAX_UNRESERVED_BYTES) {
-                // The merge permit covers these contents until the reservation does.
-                reservation.growTo(batch.countContentBytes());
+        while (true) {
+            var contentBytes = new AtomicInteger();
+            ConflictBatch batch = tryMergeBatch(query, cursor, limit, byteCount -> {
+                contentBytes.set(byteCount);
+                return byteCount <= MAX_UNRESERVED_BYTES || reservation.tryGrowTo(byteCount);
+            });
+            if (batch != null) {
+                return new Page(loadOmittedBodies(batch.entries()), batch.nextCursor());
             }
-        } finally {
-            mergePermits.release();
+            // The wait holds neither a merge permit nor the batch, so it delays no smaller query.
+            reservation.growTo(contentBytes.get());
         }
-        if (batch.countContentBytes() > MAX_UNRESERVED_BYTES) {
-            reservation.growTo(batch.countContentBytes());
-        }
-        return new Page(loadOmittedBodies(batch.entries()), batch.nextCursor());
     }
 
     /**
@@ -171,6 +169,22 @@ public final class ConflictLog {
                 .flatMap(history -> history.ranges().stream()));
     }
 
+    /** Returns null unless {@code reserver} accepts the size of the batch's contents. */
+    private @Nullable ConflictBatch tryMergeBatch(
+            ConflictQuery query, byte @Nullable [] cursor, int limit, IntPredicate reserver) {
+        mergePermits.acquireUninterruptibly();
+        try {
+            List<Integer> partitions = selectPartitions(query.getFilter());
+            var runs = Blocking.mapConcurrently(
+                    query.getSites(), site -> readRuns(query, site, partitions, cursor, limit));
+            var batch = ConflictMerger.mergeRuns(
+                    runs.stream().flatMap(List::stream).toList(), limit, Deadline.fromNow(MERGE_TIMEOUT));
+            return reserver.test(batch.countContentBytes()) ? batch : null;
+        } finally {
+            mergePermits.release();
+        }
+    }
+
     private FindResult fetchRecord(Site site, ConflictId id, int maxContentBytes) {
         return router.callLeader(
                 site,
@@ -181,8 +195,13 @@ public final class ConflictLog {
     }
 
     private byte @Nullable [] scanFirstPage(ConflictQuery query, Consumer<List<ConflictRecord>> consumer) {
-        try (var reservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+        try (var share = scanShare.openReservation(SCAN_MEMORY_TIMEOUT);
+                var reservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+            share.growTo(ConflictMerger.MAX_CONTENT_BYTES);
             Page page = readPage(query, null, SCAN_PAGE_RECORD_COUNT, reservation);
+            share.shrinkTo(page.conflicts().stream()
+                    .mapToLong(ConflictRecord::getContentBytes)
+                    .sum());
             consumer.accept(page.conflicts());
             return page.nextCursor();
         }
@@ -207,7 +226,9 @@ public final class ConflictLog {
                 inlineReservation.shrinkTo(batch.countInlineBytes());
                 int permitCount = Math.min(batch.countContentBytes(), MAX_SCAN_CONTENT_BYTES);
                 bytePermits.acquireUninterruptibly(permitCount);
-                try (var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+                try (var share = scanShare.openReservation(SCAN_MEMORY_TIMEOUT);
+                        var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+                    share.growTo(batch.countContentBytes());
                     contentReservation.growTo(batch.countContentBytes());
                     consumer.accept(loadOmittedBodies(batch.entries()));
                 } finally {

@@ -11,14 +11,19 @@ import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one feed response. It polls only as fast as the client reads, so a slow client holds one poll. */
@@ -37,6 +42,9 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
 
     private final Set<Integer> partitions;
     private final Set<Integer> unfinishedPartitions = new HashSet<>();
+    /** The partitions for which the last poll had no memory, in the order of their next poll. */
+    private final Queue<Integer> postponedPartitions = new ArrayDeque<>();
+
     private final Map<Integer, ChangeCursor> cursors;
     private final ReadBudget pollBudget;
     private final Reservation pollReservation;
@@ -133,13 +141,44 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
                 && polledPartitions.size() * feed.estimateMaxPageBytes(limit) > pollBudget.getAvailableBytes() / 2) {
             limit /= 2;
         }
-        pollReservation.growTo(polledPartitions.size() * feed.estimateMaxPageBytes(limit));
-        var results = feed.readPages(polledPartitions, cursors, limit, mode);
-        pollReservation.shrinkTo(results.results().stream()
-                .flatMap(result -> result.pages().values().stream())
-                .mapToLong(feed::estimatePageBytes)
-                .sum());
-        return results;
+        long pageBytes = feed.estimateMaxPageBytes(limit);
+        long reservedBytes =
+                Math.min(polledPartitions.size() * pageBytes, Math.max(pageBytes, pollBudget.getAvailableBytes() / 2));
+        pollReservation.growTo(reservedBytes);
+        enqueuePartitions(polledPartitions);
+
+        var results = new ArrayList<Feed.Result<P>>();
+        var missingPartitions = new ArrayList<Integer>();
+        long usedBytes = 0;
+        while (true) {
+            List<Integer> slice = Stream.generate(postponedPartitions::remove)
+                    .limit(Math.min(postponedPartitions.size(), (reservedBytes - usedBytes) / pageBytes))
+                    .toList();
+            var sliceResults = feed.readPages(slice, cursors, limit, mode);
+            results.addAll(sliceResults.results());
+            missingPartitions.addAll(sliceResults.missingPartitions());
+            usedBytes += sliceResults.results().stream()
+                    .flatMap(result -> result.pages().values().stream())
+                    .mapToLong(feed::estimatePageBytes)
+                    .sum();
+            boolean hasFailed = !missingPartitions.isEmpty() && !mode.allowsStaleRead();
+            if (postponedPartitions.isEmpty()
+                    || hasFailed
+                    || reservedBytes - usedBytes < Math.max(pageBytes, usedBytes)) {
+                pollReservation.shrinkTo(usedBytes);
+                return new SiteResults<>(sliceResults.site(), results, missingPartitions);
+            }
+        }
+    }
+
+    // Partitions that start at their end come first. Their pages are empty, so the first poll covers them all.
+    private void enqueuePartitions(Collection<Integer> polledPartitions) {
+        var orderedPartitions = new LinkedHashSet<>(polledPartitions);
+        orderedPartitions.removeAll(cursors.keySet());
+        orderedPartitions.addAll(postponedPartitions);
+        orderedPartitions.addAll(polledPartitions);
+        postponedPartitions.clear();
+        postponedPartitions.addAll(orderedPartitions);
     }
 
     private static void requireAllPartitions(SiteResults<?> results) {
@@ -164,6 +203,7 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
     private int deliverPoll(LineStream stream) {
         int pageCount = 0;
         unfinishedPartitions.clear();
+        unfinishedPartitions.addAll(postponedPartitions);
         for (Feed.Result<P> result : undeliveredResults) {
             pageCount += result.pages().size();
             result.pages().forEach((partition, page) -> {

@@ -30,6 +30,11 @@ public final class ReadBudget {
                 name, Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, minBytes, Integer.MAX_VALUE));
     }
 
+    /** Creates an independent budget of half this one's capacity. */
+    public ReadBudget createHalfShare(String shareName) {
+        return new ReadBudget(shareName, capacityBytes / 2);
+    }
+
     public int getAvailableBytes() {
         return permits.availablePermits();
     }
@@ -66,6 +71,16 @@ public final class ReadBudget {
                                 .formatted(name, byteCount, capacityBytes));
             }
             reservedBytes = requestedBytes;
+        }
+
+        /** Like {@link #growTo}, but returns false instead of waiting, and then keeps what it holds. */
+        public boolean tryGrowTo(long byteCount) {
+            int missingBytes = Math.max(0, (int) Math.min(byteCount, capacityBytes) - reservedBytes);
+            if (!permits.tryAcquire(missingBytes)) {
+                return false;
+            }
+            reservedBytes += missingBytes;
+            return true;
         }
 
         /** Releases all but {@code byteCount} bytes. */
