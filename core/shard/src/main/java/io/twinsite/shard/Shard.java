@@ -270,6 +270,7 @@ public final class Shard implements AutoCloseable {
             raft.onPeerDisconnected(peer.number());
             handoverLeases.endLease(peer.number());
         }
+        recordRepairer.onPeerDisconnected(peer);
     }
 
     /** Signals that the write-ahead log has synced a batch of this shard. */

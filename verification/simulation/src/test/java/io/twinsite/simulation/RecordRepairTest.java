@@ -241,6 +241,49 @@ class RecordRepairTest {
     }
 
     @Test
+    void takesBodyThatOnlyFollowersOfOtherSiteHold() {
+        restartSite(WEST);
+        flipBits(eastNodes, BODY);
+        flipBit(cluster.findLeader(cluster.getGroup(WEST, KEY)).orElseThrow().node(), BODY);
+
+        waitForRepairWithoutLoss(getLeader());
+    }
+
+    @Test
+    void reportsNoLossWhileBodyCrossesSlowLink() {
+        damageLargeBodyBehindSlowLink();
+
+        waitForRepairWithoutLoss(getLeader());
+    }
+
+    @Test
+    void replicatesWithoutDelayAfterRepairOverSlowLink() {
+        damageLargeBodyBehindSlowLink();
+        scenario.waitUntil(getLeader()::hasIntactDocuments);
+
+        putDocument(WEST, NEW_BODY);
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(readBody(EAST).length()).isEqualTo(NEW_BODY.length());
+    }
+
+    @Test
+    void requestsBodyAgainAfterLinkDropsReply() {
+        var leader = getLeader();
+        flipBits(eastNodes, BODY);
+        assertThat(leader.hasIntactDocuments()).isFalse();
+        // The probe's round trip takes 80 ms, and the other site sends the body 40 ms later.
+        scheduler.runFor(Duration.ofMillis(115));
+        var healLink = scenario.cutLink();
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(leader.hasIntactDocuments()).isFalse();
+
+        healLink.run();
+
+        waitForRepairWithoutLoss(leader);
+    }
+
+    @Test
     void rebuildsReplicaWhosePeersSupplyNoRecordCopies() {
         var leader = getLeader();
         cluster.setFirstVersionNodes(cluster.getNodes().stream()
@@ -587,6 +630,17 @@ class RecordRepairTest {
         repair.refreshDamage();
         assertThat(repair.getVersion())
                 .isEqualTo(currentCopy.metadataByKey().get(KEY).version());
+    }
+
+    /** One copy of the body takes 6 s of the link. */
+    private void damageLargeBodyBehindSlowLink() {
+        byte[] padding = new byte[384 << 10];
+        scheduler.getRandom().nextBytes(padding);
+        putDocument(EAST, BODY + new String(padding, ISO_8859_1));
+        restartEast();
+        cluster.getNetwork().setCrossSiteBandwidth(64 << 10);
+        flipBits(eastNodes, BODY);
+        assertThat(getLeader().hasIntactDocuments()).isFalse();
     }
 
     private void restartEast() {

@@ -1,5 +1,6 @@
 package io.twinsite.shard.repair;
 
+import io.twinsite.model.Version;
 import io.twinsite.partition.repair.RecordRepair;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
@@ -35,6 +36,7 @@ final class CopySearch {
     private long pauseNanos;
     private long startNanos;
     private int failedRoundCount;
+    private @Nullable Version versionAbsentAtOtherSite;
 
     CopySearch(int partition, long position, RecordRepair repair) {
         this.partition = partition;
@@ -69,6 +71,24 @@ final class CopySearch {
             awaitedSource = null;
         }
         return isAwaited;
+    }
+
+    /** Restarts the reply timeout if the round waits for {@code source}. */
+    void extendTimeout(NodeId source, long nowNanos) {
+        if (source.equals(awaitedSource)) {
+            dueNanos = nowNanos + REPLY_TIMEOUT.toNanos();
+        }
+    }
+
+    void recordAbsenceAtOtherSite(Version version) {
+        versionAbsentAtOtherSite = version;
+    }
+
+    /** Discards the failed rounds, unless the other site has answered that it lacks the damaged version. */
+    void postponeLoss() {
+        if (versionAbsentAtOtherSite == null || !versionAbsentAtOtherSite.equals(repair.getVersion())) {
+            failedRoundCount = 0;
+        }
     }
 
     /** Returns the next node to ask, or null at the end of the round. */

@@ -57,6 +57,7 @@ public final class RecordRepairer {
     private final MultiRaft raft;
     private final ShardStorage storage;
     private final LossChecks lossChecks;
+    private final CrossSiteTransfers transfers = new CrossSiteTransfers();
     private final TreeMap<Integer, ReplicaRecords> recordsByPartition = new TreeMap<>();
     private final Map<RecordId, CopySearch> searches = new LinkedHashMap<>();
 
@@ -132,6 +133,10 @@ public final class RecordRepairer {
                         .toList());
     }
 
+    public void onPeerDisconnected(NodeId peer) {
+        transfers.abortTransfers(peer);
+    }
+
     public void tick() {
         pollDamage();
         lossChecks.tick();
@@ -204,17 +209,43 @@ public final class RecordRepairer {
             }
             case ContentReply reply
             when search != null -> {
-                // A restored site can issue a version again, so its own replicas get time to answer first.
-                if (reply.content() != null
-                        && (isSameSite
-                                || haveAllReplicasAnswered(search)
-                                || search.isOverdue(clock.getMonotonicNanos()))) {
-                    search.repair.offerContent(reply.key(), reply.version(), reply.content());
-                    lastSupplier = sender;
+                if (isSameSite) {
+                    handleContent(search, sender, reply);
+                } else if (reply.version().equals(search.repair.getVersion())) {
+                    transfers.endTransfer(search);
+                    if (reply.content() == null) {
+                        search.recordAbsenceAtOtherSite(reply.version());
+                    }
+                    handleContent(search, sender, reply);
+                } else if (reply.version().equals(transfers.getProbeVersion(search))) {
+                    requestTransfer(search, sender);
                 }
-                handleReply(search, sender);
             }
             case MetadataReply _, ContentReply _ -> {}
+        }
+    }
+
+    private void handleContent(CopySearch search, NodeId source, ContentReply reply) {
+        // A restored site can issue a version again, so its own replicas get time to answer first.
+        if (reply.content() != null
+                && (source.site() == self.site()
+                        || haveAllReplicasAnswered(search)
+                        || search.isOverdue(clock.getMonotonicNanos()))) {
+            search.repair.offerContent(reply.key(), reply.version(), reply.content());
+            lastSupplier = source;
+        }
+        handleReply(search, source);
+    }
+
+    private void requestTransfer(CopySearch search, NodeId source) {
+        Key key = search.repair.getKey();
+        Version version = search.repair.getVersion();
+        long nowNanos = clock.getMonotonicNanos();
+        if (key != null && version != null && transfers.tryStartTransfer(search, source, nowNanos)) {
+            search.extendTimeout(source, nowNanos);
+            sendMessage(source, new RepairMessage(search.partition, search.position, new ContentRequest(key, version)));
+        } else {
+            search.postponeLoss();
         }
     }
 
@@ -290,6 +321,7 @@ public final class RecordRepairer {
             runningSearches.remove(search);
             pausedSearches.remove(search);
             searchesAwaitingRebuild.remove(search);
+            transfers.removeSearch(search);
             repairedRecordCount += search.repair.hasStoredCopy() ? 1 : 0;
         }
         return isDamaged;
@@ -306,11 +338,17 @@ public final class RecordRepairer {
         if (source != null) {
             Key key = search.repair.getKey();
             Version version = search.repair.getVersion();
-            Payload request = key == null || version == null ? new MetadataRequest() : new ContentRequest(key, version);
+            Payload request = key == null || version == null
+                    ? new MetadataRequest()
+                    : new ContentRequest(
+                            key, source.site() == self.site() ? version : transfers.getProbeVersion(search));
             sendMessage(source, new RepairMessage(search.partition, search.position, request));
             return;
         }
         searchesAwaitingRebuild.remove(search);
+        if (search.getSilentNodes().stream().anyMatch(node -> transfers.hasTransfer(node, nowNanos))) {
+            search.postponeLoss();
+        }
         boolean isExhausted = search.isExhausted(nowNanos);
         if (isExhausted || search.dueNanos >= search.urgentUntilNanos) {
             runningSearches.remove(search);

@@ -201,6 +201,7 @@ public final class SimulatedCluster {
             return;
         }
         scheduler.traceOutput(Arrays.hashCode(frame));
+        network.addTransmissionDelay(sender, getNode(target), frame.length);
         sendToProcess(sender, getNode(target), process -> {
             if (shardIndex < process.getShardCount()) {
                 process.queueInput(

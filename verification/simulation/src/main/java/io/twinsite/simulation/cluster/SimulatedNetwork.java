@@ -14,6 +14,7 @@ public final class SimulatedNetwork {
     private final List<Rule> rules = new ArrayList<>();
     private final long[][] lastArrivalNanos;
     private long lastFaultNanos;
+    private long crossSiteNanosPerByte;
 
     /** A network fault. */
     @FunctionalInterface
@@ -36,6 +37,22 @@ public final class SimulatedNetwork {
     /** Returns the last time at which a rule took over a frame, or released one. */
     public long getLastFaultNanos() {
         return lastFaultNanos;
+    }
+
+    /** Limits the shards' frames between each pair of nodes of different sites. By default, their size takes no time. */
+    public void setCrossSiteBandwidth(long bytesPerSecond) {
+        crossSiteNanosPerByte = Duration.ofSeconds(1).toNanos() / bytesPerSecond;
+    }
+
+    /** Delays the next frame, and those behind it, by the transmission time of {@code frameBytes}. */
+    void addTransmissionDelay(SimulatedNode sender, SimulatedNode receiver, int frameBytes) {
+        if (crossSiteNanosPerByte > 0
+                && sender.getId().site() != receiver.getId().site()) {
+            long[] arrivals = lastArrivalNanos[sender.getIndex()];
+            arrivals[receiver.getIndex()] =
+                    Math.max(arrivals[receiver.getIndex()], scheduler.getNowNanos() + CROSS_SITE_DELAY_NANOS)
+                            + frameBytes * crossSiteNanosPerByte;
+        }
     }
 
     void sendFrame(SimulatedNode sender, SimulatedNode receiver, Runnable onArrival) {

@@ -14,6 +14,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,6 +67,13 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
         leader.process().deliverInput(leader.group().partition(), shard -> shard.submitRequest(delete, _ -> {}));
     }
 
+    /** Any other loss beside an intact copy must end by a repair, and otherwise fails the run. */
+    private boolean isMetadataLostAtSite(GroupId group, Key key) {
+        return cluster.listReplicas(group).stream()
+                .map(replica -> replica.partition().getRecords().readMetadataCopy(ScanOrder.getPosition(key)))
+                .noneMatch(copy -> copy.metadataByKey().containsKey(key));
+    }
+
     private static boolean isBlockedBy(Replica replica, BlockedCause cause) {
         return replica.getRaftStatus().blockedCause() == cause;
     }
@@ -82,11 +90,13 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                     && lost.partition() == leader.group().partition()
                     && lost.silentNodes().isEmpty()) {
                 cluster.getScheduler().addCoverage("recovery.accepted_losses", 1);
+                boolean isMetadataLost = isMetadataLostAtSite(leader.group(), key);
                 leader.process()
                         .deliverInput(
                                 lost.partition(),
                                 _ -> leader.partition().acceptLoss(key, response -> {
-                                    if (response instanceof Response.Failure failure
+                                    if (isMetadataLost
+                                            && response instanceof Response.Failure failure
                                             && failure.message().contains("holds an intact copy")) {
                                         deleteDocument(leader, key);
                                     }
