@@ -45,6 +45,7 @@ final class InitCommand implements Runnable {
                     .formatted(directory.root()));
         }
         var inventory = Inventory.read(requireNonNull(inventoryFile));
+        directory.requireAllSecrets();
         try {
             directory.generateFiles(inventory, /* faultInjection= */ false);
         } catch (IllegalArgumentException e) {

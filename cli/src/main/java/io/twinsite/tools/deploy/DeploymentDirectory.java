@@ -53,7 +53,6 @@ public record DeploymentDirectory(Path root) {
     public void generateFiles(Inventory inventory, boolean faultInjection) {
         ClusterIdentity identity = loadIdentity(inventory);
         identity.validateInventory(inventory);
-        requireAllSecrets();
         List<NodeConfig> configs = createNodeConfigs(inventory, identity, faultInjection);
         Credentials credentials =
                 Files.exists(getCredentialsFile()) ? Credentials.read(getCredentialsFile()) : Credentials.generate();
@@ -87,14 +86,17 @@ public record DeploymentDirectory(Path root) {
                 new ClusterFile(admin.username(), admin.password(), cluster.bucket(), caFile, cluster.sites()));
     }
 
-    /** Replacing only some of a cluster's secrets would make the running nodes refuse each restarted one. */
-    private void requireAllSecrets() {
-        for (Path file : List.of(root.resolve(CA_FILE), getCredentialsFile())) {
-            if (Files.exists(root.resolve(CA_KEY_FILE)) && !Files.exists(file)) {
-                throw new ToolException(
-                        "a file of the cluster is missing; restore it, or delete %s, %s and %s to replace every secret: file=%s"
-                                .formatted(CA_FILE, CA_KEY_FILE, CREDENTIALS_FILE, file));
-            }
+    /** Throws if an existing cluster lacks a secret. Running nodes would refuse each one that restarts with a new secret. */
+    public void requireAllSecrets() {
+        requireCompanionFile(IDENTITY_FILE, CREDENTIALS_FILE);
+        requireCompanionFile(CA_KEY_FILE, CA_FILE);
+        requireCompanionFile(CA_FILE, CA_KEY_FILE);
+    }
+
+    private void requireCompanionFile(Path file, Path companion) {
+        if (Files.exists(root.resolve(file)) && !Files.exists(root.resolve(companion))) {
+            throw new ToolException("a file that belongs with %s is missing; restore it: file=%s"
+                    .formatted(file, root.resolve(companion)));
         }
     }
 

@@ -17,8 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DeploymentDirectoryTest {
     private static final Inventory EXAMPLE = Inventory.read(Path.of("../deploy/inventory.json"));
@@ -33,16 +31,6 @@ class DeploymentDirectoryTest {
     void generateExample(@TempDir Path root) {
         directory = new DeploymentDirectory(root);
         directory.generateFiles(EXAMPLE, false);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"ca.pem", "credentials.json"})
-    void replacesNoSecretIfFileIsMissing(String name) throws IOException {
-        String authorityKey = Files.readString(directory.root().resolve("ca-key.pem"));
-        Files.delete(directory.root().resolve(name));
-
-        assertThatThrownBy(() -> directory.generateFiles(EXAMPLE, false)).hasMessageEndingWith(name);
-        assertThat(directory.root().resolve("ca-key.pem")).hasContent(authorityKey);
     }
 
     @Test

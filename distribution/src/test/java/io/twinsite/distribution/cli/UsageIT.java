@@ -10,11 +10,15 @@ import io.twinsite.tools.local.PortRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Errors that need no running cluster. */
 class UsageIT {
@@ -60,6 +64,22 @@ class UsageIT {
 
         assertThat(Commands.runCommand(command).assertExitCode(expectedExitCode).stderr())
                 .contains(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ca.pem", "credentials.json", "credentials.json ca-key.pem"})
+    void repeatedInitGeneratesNoMissingSecret(String names) throws IOException {
+        Path inventory = Commands.CHECKOUT.resolve("deploy/inventory.json");
+        runTwinsite("init", inventory.toString(), "--directory=" + directory).assertSuccess();
+        List<Path> files = Stream.of(names.split(" ")).map(directory::resolve).toList();
+        for (Path file : files) {
+            Files.delete(file);
+        }
+
+        var result = runTwinsite("init", inventory.toString(), "--directory=" + directory);
+
+        assertThat(result.assertExitCode(1).stderr()).contains(files.getFirst().toString());
+        assertThat(files).noneMatch(Files::exists);
     }
 
     @Test

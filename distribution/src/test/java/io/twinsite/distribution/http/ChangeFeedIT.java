@@ -12,6 +12,7 @@ import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ChangeJson.Kind;
 import io.twinsite.protocol.http.NodeFaults;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.List;
@@ -83,6 +84,16 @@ class ChangeFeedIT {
             client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS).setJsonBody(NodeFaults.NONE));
             CLUSTER.waitUntilHealthy();
         }
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "cursors to resume from")
+    void givesClientFromNowItsCursorsByDefault() {
+        var request = ApiRequest.get(ApiPaths.CHANGES).setParameter("cursor", "now");
+
+        assertThat(fetchLines(client, request, ChangeJson.class))
+                .as("cursors to resume from")
+                .hasSizeGreaterThanOrEqualTo(16);
     }
 
     @Test

@@ -142,10 +142,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startUpload(HttpRequest request, RequestRouter.Accepted accepted) {
+        upload = new Upload(request, new RequestBody(accepted.maxBodyBytes(), account), accepted.handler());
         if (accepted.principal() != null) {
             permit.setPrincipal(accepted.principal());
+            if (!headMeter.admitAuthenticatedRequest()) {
+                HttpUtil.setKeepAlive(request, false);
+                throw new ApiException(
+                        ProblemCode.OVERLOADED,
+                        "the memory for request lines and headers is full: url_length="
+                                + request.uri().length());
+            }
         }
-        upload = new Upload(request, new RequestBody(accepted.maxBodyBytes(), account), accepted.handler());
         upload.body().validateSize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
             HttpUtil.set100ContinueExpected(request, false);
@@ -246,6 +253,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (channel.isActive()) {
             isResponding = false;
             isStreaming = false;
+            headMeter.finishRequest();
             restartReadTimeout();
             processMessages();
             var _ = headMeter.updatePermit();

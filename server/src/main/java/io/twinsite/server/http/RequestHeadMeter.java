@@ -12,7 +12,7 @@ import java.util.Map;
 
 /**
  * Estimates the memory of one connection's request lines, headers and pipelined messages, and closes the connection if its
- * permit cannot cover it. It precedes the decoder in the pipeline.
+ * permit cannot cover it and no authenticated request is in progress. It precedes the decoder in the pipeline.
  */
 final class RequestHeadMeter extends ChannelInboundHandlerAdapter {
     /** The decoder never shrinks its line buffer, whose capacity is up to twice the longest line, and the URL is a copy. */
@@ -32,6 +32,8 @@ final class RequestHeadMeter extends ChannelInboundHandlerAdapter {
     private long maxHeadBytes;
     private long maxHeaderCount;
     private long queuedBytes;
+    private boolean isAuthenticated;
+    private boolean hasOpenRequest;
 
     RequestHeadMeter(ConnectionLimiter.Permit permit) {
         this.permit = permit;
@@ -43,7 +45,7 @@ final class RequestHeadMeter extends ChannelInboundHandlerAdapter {
         undecodedBytes += lastReadBytes;
         context.fireChannelRead(input);
         maxHeadBytes = Math.max(maxHeadBytes, undecodedBytes);
-        if (!updatePermit()) {
+        if (!updatePermit() && !hasOpenRequest) {
             var _ = context.close();
         }
     }
@@ -65,7 +67,20 @@ final class RequestHeadMeter extends ChannelInboundHandlerAdapter {
         }
         queuedBytes += sizeBytes + BYTES_PER_MESSAGE;
         // A message ends within the current read, so everything before that read has been decoded.
-        undecodedBytes = Math.clamp(undecodedBytes - sizeBytes, 0, lastReadBytes);
+        // The remainder may be only chunk framing, so only an anonymous client is charged for it.
+        undecodedBytes = isAuthenticated ? 0 : Math.clamp(undecodedBytes - sizeBytes, 0, lastReadBytes);
+    }
+
+    /** Returns whether the permit covers the request. Either way, the connection stays open until {@link #finishRequest}. */
+    boolean admitAuthenticatedRequest() {
+        isAuthenticated = true;
+        hasOpenRequest = true;
+        undecodedBytes = 0;
+        return updatePermit();
+    }
+
+    void finishRequest() {
+        hasOpenRequest = false;
     }
 
     void recordEmptyQueue() {

@@ -71,6 +71,22 @@ class HttpAdmissionTest {
     }
 
     @Test
+    void keepsAuthenticatedConnectionsWhoseBodiesHaveManyChunks() {
+        var initializer = createInitializer(10_000);
+        String token = Base64.getEncoder().encodeToString(("admin:" + PASSWORD).getBytes(UTF_8));
+        byte[] upload = ("POST /purge HTTP/1.1\r\nAuthorization: Basic " + token
+                        + "\r\nTransfer-Encoding: chunked\r\n\r\n" + "1\r\nx\r\n".repeat(2000))
+                .getBytes(UTF_8);
+        List<EmbeddedChannel> channels = Stream.generate(() -> new EmbeddedChannel(initializer))
+                .limit(600)
+                .toList();
+
+        channels.forEach(channel -> channel.writeInbound(Unpooled.wrappedBuffer(upload)));
+
+        assertThat(channels.stream().filter(EmbeddedChannel::isOpen).count()).isEqualTo(600);
+    }
+
+    @Test
     void admitsClientInPlaceOfAnonymousConnection() throws IOException {
         try (var first = openSocket()) {
             assertThat(sendRequest(first, "POST /purge", PASSWORD, "").readLine())
