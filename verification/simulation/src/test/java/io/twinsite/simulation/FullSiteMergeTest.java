@@ -13,6 +13,7 @@ import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,8 +46,20 @@ class FullSiteMergeTest {
 
     @Test
     void mergesWithSiteThatTakesWritesAfterForcedRecovery() {
-        fillWest(95, 20);
-        scenario.putDocument(EAST, 20);
+        recoverEastBesideFullWest(95, 21);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*RECOVERING.*")
+    void mergesAfterForcedRecoveryBelowHalfOfReserve() {
+        recoverEastBesideFullWest(48, 20);
+    }
+
+    private void recoverEastBesideFullWest(int freeReservePercent, int documentCount) {
+        fillWest(freeReservePercent, 20);
+        for (int index = 20; index < documentCount; index++) {
+            scenario.putDocument(EAST, index);
+        }
         scheduler.runFor(Duration.ofSeconds(1));
 
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -58,7 +71,7 @@ class FullSiteMergeTest {
                             partition, shard -> shard.getRaft().forceRecovery(group.partition(), List.of(1, 2, 3)));
         }
 
-        assertRecovery(21);
+        assertRecovery(documentCount);
     }
 
     private void fillWest(int freeReservePercent, int documentCount) {

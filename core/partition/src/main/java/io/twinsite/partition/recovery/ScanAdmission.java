@@ -1,5 +1,6 @@
 package io.twinsite.partition.recovery;
 
+import io.twinsite.model.Limits;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.MergeSpace;
@@ -13,6 +14,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class ScanAdmission {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The engine also receives the pages of the other replicas' leaders. */
+    private static final long HEADROOM_BYTES = 3L * Limits.MAX_BODY_BYTES;
 
     private final LeaderState state;
     private final ShardContext context;
@@ -28,7 +32,7 @@ final class ScanAdmission {
     boolean canSendPage() {
         return context.getMergeScanBytes().isAvailable()
                 && untrimmedBytes == 0
-                && !context.getStorage().isNearPressure()
+                && context.getStorage().hasRoomFor(HEADROOM_BYTES)
                 && getSpace() != MergeSpace.NONE;
     }
 

@@ -29,6 +29,9 @@ class DisplacedVersionMemoryTest {
                     .isLessThan(16 << 20);
         }
 
+        // The scans wait for a flush, which these hosts make only for a backup.
+        pair.east.createBackup();
+        pair.west.createBackup();
         pair.waitUntilConverged();
         assertThat(pair.east.getStatus().conflictCount()).isEqualTo(DOCUMENT_COUNT);
     }
