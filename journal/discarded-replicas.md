@@ -9,6 +9,9 @@ with the rows of unapplied entries. `SalvageForwarder` sends each file to the pa
 merge has ended. A record is inserted unless its ID exists. A write lands under its own version if that is the highest,
 and is otherwise logged, unless the history holds it or its successor.
 
+An independent test of this fix found that the merge's retained timestamp cannot tell which writes the history holds: a second
+recovery raises it, and a queue lowers it. Each replaced stream therefore keeps its own, and a salvaged write names its stream.
+
 Ranking the histories was not needed: either may win.
 
 Costs and limits:

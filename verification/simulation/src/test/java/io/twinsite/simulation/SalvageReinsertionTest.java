@@ -98,6 +98,42 @@ class SalvageReinsertionTest {
                 .containsExactlyInAnyOrder("RECOVERY: unshipped < newer", "RECOVERY: older < unshipped");
     }
 
+    @Test
+    void resolvesWritesOfDisksThatReturnAfterSecondRecovery() {
+        Runnable healLink = scenario.cutLink();
+        stopStaleNode();
+        keys.subList(0, 2).forEach(key -> putBody(EAST, key, "unshipped"));
+        recoverOnStaleNode();
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(1), "newer");
+        stopStaleNode();
+        forceRecovery();
+
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(0), "unshipped");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .containsExactly("RECOVERY: unshipped < newer");
+    }
+
+    @Test
+    void recordsNoWriteThatSurvivorWithQueueHasRetained() {
+        Runnable healLink = scenario.cutLink();
+        keys.subList(0, 2).forEach(key -> putBody(EAST, key, "retained"));
+        queueWrite(keys.get(1), new Update.Put(0, "queued".getBytes(UTF_8)));
+        stopStaleNode();
+        recoverOnStaleNode();
+        putBody(EAST, keys.get(0), "newer");
+        healLink.run();
+
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(1), "queued");
+        assertThat(listConflicts()).isEmpty();
+    }
+
     private void stopStaleNode() {
         cluster.getScheduler().runFor(Duration.ofSeconds(1));
         staleNode.cutPower();
@@ -107,6 +143,10 @@ class SalvageReinsertionTest {
     private void recoverOnStaleNode() {
         cluster.getScheduler().runFor(Duration.ofSeconds(2));
         currentNodes.forEach(SimulatedNode::cutPower);
+        forceRecovery();
+    }
+
+    private void forceRecovery() {
         staleNode.startProcess();
         staleNode
                 .getProcess()

@@ -19,7 +19,8 @@ public sealed interface SalvagedItem {
         var reader = new ByteReader(bytes);
         int code = reader.readByte();
         return switch (code) {
-            case Write.CODE -> new Write(Mutation.readFrom(reader), reader.readLong(), reader.readBoolean());
+            case Write.CODE ->
+                new Write(Mutation.readFrom(reader), reader.readLong(), reader.readBoolean(), reader.readLong());
             case Conflict.CODE -> new Conflict(ConflictRecord.readFrom(reader));
             default -> throw new MalformedDataException("unknown salvaged item: code=" + code);
         };
@@ -31,8 +32,9 @@ public sealed interface SalvagedItem {
      *
      * @param seenTimestamp the write replaces versions up to this timestamp without a conflict
      * @param hasSuccessor whether a later write of the same replica replaces this one
+     * @param streamId the replica's outbound stream, which identifies the recovery that separated it from the partition
      */
-    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor) implements SalvagedItem {
+    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, long streamId) implements SalvagedItem {
         private static final int CODE = 1;
 
         @Override
@@ -52,6 +54,7 @@ public sealed interface SalvagedItem {
             mutation.writeTo(writer);
             writer.writeLong(seenTimestamp);
             writer.writeBoolean(hasSuccessor);
+            writer.writeLong(streamId);
             return writer.toByteArray();
         }
     }

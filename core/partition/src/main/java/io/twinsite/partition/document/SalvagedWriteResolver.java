@@ -12,7 +12,6 @@ import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
-import io.twinsite.partition.state.HeaderField;
 
 /**
  * Resolves a discarded replica's write by its version: it lands, is logged, or is already part of this history. Resolving
@@ -32,7 +31,8 @@ public final class SalvagedWriteResolver {
         this.conflicts = conflicts;
     }
 
-    public void resolveWrite(SalvagedItem.Write item) {
+    /** This history has every write of the item's replica up to {@code retainedTimestamp}. */
+    public void resolveWrite(SalvagedItem.Write item, long retainedTimestamp) {
         Mutation write = item.mutation();
         Version version = write.version();
         DocumentMetadata current = documents.getMetadata(write.key());
@@ -43,32 +43,29 @@ public final class SalvagedWriteResolver {
             }
             return;
         }
+        boolean isRetained = version.timestamp() <= retainedTimestamp;
         long latestTimestamp = current.vector().getEntry(version.site());
         boolean isReplaced = latestTimestamp > version.timestamp()
                 || (current.version().equals(Version.NONE)
                         && version.timestamp() <= documents.getTimestampFloor(current));
-        if (latestTimestamp == version.timestamp() || (isReplaced && (item.hasSuccessor() || isRetained(version)))) {
+        if (latestTimestamp == version.timestamp() || (isReplaced && (item.hasSuccessor() || isRetained))) {
             return;
         }
         // A write that this history lacks although it is complete up to that time may never have committed.
-        boolean isWinner = !isReplaced && version.isNewerThan(current.version()) && !isRetained(version);
+        boolean isWinner = !isReplaced && version.isNewerThan(current.version()) && !isRetained;
         if (isWinner && !write.kind().isBodyOmitted()) {
-            applyWrite(item, current);
+            applyWrite(item, current, hasSeenVersion(item, current.version(), retainedTimestamp));
         } else if (!isWinner || !item.hasSuccessor()) {
             recordLoser(write, current.version(), current.vector());
         }
     }
 
-    private boolean isRetained(Version version) {
-        return version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
-    }
-
-    private void applyWrite(SalvagedItem.Write item, DocumentMetadata current) {
+    private void applyWrite(SalvagedItem.Write item, DocumentMetadata current, boolean hasSeenCurrent) {
         Mutation write = item.mutation();
         if (conflicts.hasRecord(write.key(), write.version())) {
             return;
         }
-        Mutation displaced = hasSeenVersion(item, current.version()) ? null : readCurrentVersion(write, current);
+        Mutation displaced = hasSeenCurrent ? null : readCurrentVersion(write, current);
         if (!clock.observeTimestamp(write.version().timestamp())) {
             state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
         }
@@ -79,12 +76,12 @@ public final class SalvagedWriteResolver {
         }
     }
 
-    private boolean hasSeenVersion(SalvagedItem.Write item, Version version) {
+    private boolean hasSeenVersion(SalvagedItem.Write item, Version version, long retainedTimestamp) {
         if (version.timestamp() <= item.seenTimestamp()) {
             return true;
         }
         return version.site() == state.getContext().getSite()
-                ? isRetained(version)
+                ? version.timestamp() <= retainedTimestamp
                 : item.mutation().vector().coversVersion(version);
     }
 

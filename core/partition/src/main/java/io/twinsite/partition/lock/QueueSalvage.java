@@ -8,7 +8,6 @@ import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Condition;
-import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.RequestContents;
 import io.twinsite.storage.TableRecord;
@@ -18,13 +17,12 @@ public final class QueueSalvage {
     private QueueSalvage() {}
 
     /** A local write gets its arrival time as its version. */
-    public static SalvagedItem.Write decodeRow(TableRecord row, Site site) {
+    public static Mutation decodeRow(TableRecord row, Site site) {
         Key key = Key.readFrom(new ByteReader(row.key()));
-        Mutation mutation = switch (DeferredWriteCodec.decodeValue(key, row.value())) {
+        return switch (DeferredWriteCodec.decodeValue(key, row.value())) {
             case DeferredWrite.Replicated replicated -> replicated.mutation();
             case DeferredWrite.Local local -> createMutation(local, site);
         };
-        return new SalvagedItem.Write(mutation, mutation.version().timestamp(), false);
     }
 
     private static Mutation createMutation(DeferredWrite.Local local, Site site) {

@@ -9,6 +9,7 @@ import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.MergeState;
+import io.twinsite.partition.recovery.ReplacedStreams;
 import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.CorruptionException;
@@ -96,7 +97,8 @@ public final class SalvageReinserter {
 
     private void reinsertItem(SalvagedItem item) {
         switch (item) {
-            case SalvagedItem.Write write -> resolver.resolveWrite(write);
+            case SalvagedItem.Write write ->
+                resolver.resolveWrite(write, new ReplacedStreams(state).getRetainedTimestamp(write.streamId()));
             case SalvagedItem.Conflict(var conflict) -> {
                 state.raiseValue(
                         HeaderField.REINSERTED_TIMESTAMP,

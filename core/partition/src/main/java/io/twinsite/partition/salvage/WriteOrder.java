@@ -43,7 +43,8 @@ public final class WriteOrder {
         if (isLocalVersion(write.mutation())) {
             state.previousTimestamp = timestamp;
         }
-        return new SalvagedItem.Write(write.mutation(), seenTimestamp, state.lastTimestamp > timestamp);
+        return new SalvagedItem.Write(
+                write.mutation(), seenTimestamp, state.lastTimestamp > timestamp, write.streamId());
     }
 
     private boolean isLocalVersion(Mutation write) {

@@ -34,6 +34,7 @@ public final class WriteSalvage implements Salvage {
     private final SalvageStore store;
     private final MutationLog backlog;
     private final long lastBacklogSequence;
+    private final long streamId;
     private final EntryFragments fragments = new EntryFragments();
     private final PendingLoads loads = new PendingLoads();
     private final TableSalvage queues;
@@ -50,6 +51,7 @@ public final class WriteSalvage implements Salvage {
     public WriteSalvage(AppliedState state, SalvageStore store) {
         this.state = state;
         this.store = store;
+        this.streamId = state.getHeader().getValue(HeaderField.OUTBOUND_STREAM_ID);
         this.queues = new TableSalvage(state, Table.QUEUES);
         this.conflicts = new TableSalvage(state, Table.CONFLICTS);
         this.winners = new TableSalvage(state, Table.CONFLICT_WINNERS);
@@ -153,7 +155,7 @@ public final class WriteSalvage implements Salvage {
 
     private SalvagedItem decodeQueueRow(TableRecord row) {
         var write = QueueSalvage.decodeRow(row, state.getContext().getSite());
-        return new SalvagedItem.Write(decodeBody(write.mutation()), write.seenTimestamp(), false);
+        return new SalvagedItem.Write(decodeBody(write), write.version().timestamp(), false, streamId);
     }
 
     private void saveBacklogBatch() {
@@ -196,7 +198,7 @@ public final class WriteSalvage implements Salvage {
 
     private void saveWrites(List<Mutation> writes) {
         saveItems(writes.stream()
-                .<SalvagedItem>map(write -> new SalvagedItem.Write(decodeBody(write), 0, false))
+                .<SalvagedItem>map(write -> new SalvagedItem.Write(decodeBody(write), 0, false, streamId))
                 .toList());
     }
 
