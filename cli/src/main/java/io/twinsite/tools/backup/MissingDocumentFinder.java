@@ -37,7 +37,14 @@ record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, Str
                                 : findMissingKeys(reader, partition))
                 .stream()
                 .reduce(KeySample.EMPTY, KeySample::withSample);
-        return keys.count() == 0 ? null : new MissingDocuments(reference.id(), keys);
+        // The other site's cursors say nothing about this site's history, and lag and purged deletes are normal.
+        long toleratedCount = reference.site().equals(site)
+                ? 0
+                : contents.partitions().stream()
+                                .mapToLong(PartitionBackup::documentCount)
+                                .sum()
+                        / 2;
+        return keys.count() <= toleratedCount ? null : new MissingDocuments(reference.id(), keys);
     }
 
     private Optional<Manifest> findReference(List<Integer> ids, Predicate<Manifest> filter) {

@@ -43,6 +43,7 @@ class BackupTest {
 
     private final FakeSite site = new FakeSite(4);
     private boolean isConflictLogReachable = true;
+    private String siteName = "east";
     private BackupDirectory directory;
 
     @BeforeEach
@@ -219,6 +220,15 @@ class BackupTest {
     }
 
     @Test
+    void firstBackupOfOtherSiteIsCompleteAfterPurgedDelete() throws IOException {
+        createBackup();
+        site.purgeDocument("key-7");
+        siteName = "west";
+
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.COMPLETE);
+    }
+
+    @Test
     void ignoresSubdirectoryWhoseFirstManifestWasNotWritten() throws IOException {
         createBackup();
         Files.createDirectory(directory.getPath(2, ""));
@@ -302,7 +312,7 @@ class BackupTest {
     private BackupSummary createBackup() throws IOException {
         var conflicts = new ConflictExportLine.Summary(false, isConflictLogReachable, 0, 0, 0, List.of(), List.of());
         return inspectBackup(
-                new BackupCreator(directory, new SiteScanner(site, 1), "east", _ -> conflicts).createBackup(false));
+                new BackupCreator(directory, new SiteScanner(site, 1), siteName, _ -> conflicts).createBackup(false));
     }
 
     private BackupSummary inspectBackup(int id) {

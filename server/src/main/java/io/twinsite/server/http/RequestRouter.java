@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
 final class RequestRouter {
     private static final Logger AUDIT_LOG = LoggerFactory.getLogger("audit");
     private static final int MAX_AUDITED_BODY_BYTES = 1024;
-    private static final int MAX_AUDITED_URI_LENGTH = 2048;
+
+    /** Bounds what one request without credentials adds to the log. */
+    private static final int MAX_DENIAL_LENGTH = 2048;
 
     /** The outcome of routing. */
     sealed interface Decision {}
@@ -96,9 +98,10 @@ final class RequestRouter {
             if (isAudited(route)) {
                 String username =
                         accessControl.findClaimedUsername(request.headers()).orElse("(unknown)");
+                String action = describeAction(username, request, clientAddress);
                 AUDIT_LOG.warn(
                         "denied: {}, status={}",
-                        describeAction(username, request, clientAddress),
+                        action.length() > MAX_DENIAL_LENGTH ? action.substring(0, MAX_DENIAL_LENGTH) + "..." : action,
                         denial.getCode().getHttpStatus());
             }
             throw denial;
@@ -130,12 +133,7 @@ final class RequestRouter {
 
     private static String describeAction(String username, HttpRequest request, SocketAddress clientAddress) {
         return "username=%s, client=%s, method=%s, uri=%s"
-                .formatted(
-                        username,
-                        clientAddress,
-                        request.method(),
-                        quoteText(request.uri()
-                                .substring(0, Math.min(request.uri().length(), MAX_AUDITED_URI_LENGTH))));
+                .formatted(username, clientAddress, request.method(), quoteText(request.uri()));
     }
 
     // JSON escaping keeps a client's control characters out of the log.

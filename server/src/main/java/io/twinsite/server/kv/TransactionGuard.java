@@ -18,9 +18,13 @@ final class TransactionGuard {
 
     /** A transaction first records its attempt in a document of its own, and an SDK's cleanup registers its client in another. */
     static void validateMutation(Key key, List<PathSpec> specs) {
-        if ((hasAttribute(specs, "attempts") || hasAttribute(specs, "records"))
-                && key.toString().startsWith("_txn:")) {
-            throw createRefusal();
+        for (PathSpec spec : specs) {
+            // Both edit fields. A restore of such a document writes whole attributes.
+            if (spec.isAttribute()
+                    && (spec.path().startsWith("attempts.") || spec.path().startsWith("records."))
+                    && key.toString().startsWith("_txn:")) {
+                throw createRefusal();
+            }
         }
     }
 

@@ -119,20 +119,31 @@ class HttpAdmissionTest {
     @ParameterizedTest
     @CsvSource({"wrong-password, none, 401", PASSWORD + ", cross-site, 403"})
     void auditsEveryDenial(String password, String fetchSite, String expectedStatus) throws IOException {
+        assertThat(captureAuditLog("POST /purge", password, fetchSite, expectedStatus))
+                .contains("audit - denied: username=admin", "/purge")
+                .doesNotContain(password);
+    }
+
+    @Test
+    void auditsWholeUrlOfAcceptedRequest() throws IOException {
+        String url = "/purge?" + "&".repeat(3000);
+
+        assertThat(captureAuditLog("POST " + url, PASSWORD, "none", "200")).contains(url);
+    }
+
+    private String captureAuditLog(String requestLine, String password, String fetchSite, String expectedStatus)
+            throws IOException {
         var log = new ByteArrayOutputStream();
         PrintStream originalStream = System.err;
         System.setErr(new PrintStream(log, true, UTF_8));
         try (var socket = openSocket()) {
-            assertThat(sendRequest(socket, "POST /purge", password, "Sec-Fetch-Site: " + fetchSite + "\r\n")
+            assertThat(sendRequest(socket, requestLine, password, "Sec-Fetch-Site: " + fetchSite + "\r\n")
                             .readLine())
                     .contains(expectedStatus);
         } finally {
             System.setErr(originalStream);
         }
-
-        assertThat(log.toString(UTF_8))
-                .contains("audit - denied: username=admin", "/purge")
-                .doesNotContain(password);
+        return log.toString(UTF_8);
     }
 
     private HttpChannelInitializer createInitializer(int maxConnectionCount) {

@@ -47,6 +47,19 @@ class KvPathCommandTest {
     }
 
     @Test
+    void acceptsRestoreOfTransactionRecord() {
+        byte[] mutation = PathSpec.encodeSpecs(
+                KvOpcode.MUTATE_IN,
+                List.of(new PathSpec(PathSpec.UPSERT, PathSpec.FLAG_ATTRIBUTE, "attempts", new byte[] {'1'})));
+
+        client.sendFrame(client.createRequest(KvOpcode.MUTATE_IN, NO_BYTES, "_txn:atr-1-#a", mutation));
+        assertThat(client.receiveFrames()).isEmpty();
+        backend.answerRequest(0, new Response.Written(VERSION, 7, VersionVector.EMPTY));
+
+        assertThat(client.receiveFrame().partitionOrStatus()).isEqualTo(KvStatus.SUCCESS);
+    }
+
+    @Test
     void refusesFirstCommandsOfTransaction() {
         byte[] lookup = PathSpec.encodeSpecs(
                 KvOpcode.LOOKUP_IN,
