@@ -1,7 +1,6 @@
 package io.twinsite.simulation;
 
 import io.twinsite.model.Key;
-import io.twinsite.raft.GroupStatus;
 import io.twinsite.simulation.check.Invariants;
 import io.twinsite.simulation.check.Quiescence;
 import io.twinsite.simulation.check.Violation;
@@ -172,33 +171,11 @@ public final class Simulation {
         }
     }
 
-    /** Returns the time that the run's snapshot rate needs for two copies of the largest node's data. */
-    private long computeSnapshotAllowanceNanos() {
-        long maxBytes = cluster.getNodes().stream()
-                .mapToLong(node -> node.getVolume().getUsedBytes())
-                .max()
-                .orElseThrow();
-        return TimeUnit.SECONDS.toNanos(
-                2 * maxBytes / cluster.getSettings().raft().snapshotBytesPerSecond());
-    }
-
-    private boolean isSnapshotInProgress() {
-        return cluster.getGroups().stream()
-                .flatMap(group -> cluster.findLeader(group).stream())
-                .flatMap(leader -> leader.getRaftStatus().followers().stream())
-                .anyMatch(GroupStatus.FollowerStatus::isReceivingSnapshot);
-    }
-
     private void waitUntilQuiescent() {
         long deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
-        long snapshotNanos = computeSnapshotAllowanceNanos();
         int quiescentCount = 0;
         while (quiescentCount < QUIESCENT_CHECK_COUNT) {
             runFor(CHECK_INTERVAL);
-            if (snapshotNanos > 0 && isSnapshotInProgress()) {
-                snapshotNanos -= CHECK_INTERVAL.toNanos();
-                deadlineNanos += CHECK_INTERVAL.toNanos();
-            }
             var busyGroup = Quiescence.findBusyGroup(cluster);
             quiescentCount = workload.isIdle() && busyGroup.isEmpty() ? quiescentCount + 1 : 0;
             if (quiescentCount == 0 && scheduler.getNowNanos() > deadlineNanos) {

@@ -1,6 +1,7 @@
 package io.twinsite.simulation.check;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ErrorCode;
@@ -12,18 +13,24 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.workload.Operation;
+import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.PartitionStorage;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P4: each queued write leaves its queue within 10 s after the end of the lock that was in force on its arrival, or after
  * its arrival if there was none. No lock outlasts its duration by that much. Time without a quorum does not count.
+ * A lock that is granted after the arrival counts as in force only if it was requested before the write's entry committed.
  */
 final class LockDeadline implements Invariant {
     private static final Duration MAX_DELAY = Duration.ofSeconds(10);
@@ -31,14 +38,51 @@ final class LockDeadline implements Invariant {
     private final SimulatedCluster cluster;
     private final CommitHistory history;
     private final Map<GroupId, Map<Key, Long>> lockTimeoutsByGroup = new HashMap<>();
-    private final Map<GroupId, Map<QueueEntry, Long>> entryTimeoutsByGroup = new HashMap<>();
-    private final Map<DocumentId, Integer> pendingLockCounts = new HashMap<>();
-
-    /** The entries that arrived behind a lock request, whose lock counts as in force on their arrival. */
-    private final Set<QueueEntry> entriesBehindLockRequest = new HashSet<>();
+    private final Map<GroupId, Map<QueueEntry, EntryTimeout>> entryTimeoutsByGroup = new HashMap<>();
+    private final Map<DocumentId, IdentityHashMap<Request, LockAttempt>> pendingLocksByDocument = new HashMap<>();
 
     /** Positions restart with each queue, so the value is part of an entry's identity. */
     private record QueueEntry(Key key, long position, int valueHash) {}
+
+    private static final class LockAttempt {
+        boolean isRefused;
+    }
+
+    private static final class EntryTimeout {
+        /** The lock requests that were pending when the entry committed. */
+        final List<LockAttempt> precedingLocks;
+
+        long remainingNanos = Long.MAX_VALUE;
+
+        /** Counts from the end of the first lock observed with the entry, which only a preceding request can justify. */
+        long remainingNanosAfterFirstLock = Long.MAX_VALUE;
+
+        boolean hasObservedLock;
+
+        EntryTimeout(List<LockAttempt> precedingLocks) {
+            this.precedingLocks = precedingLocks;
+        }
+
+        void subtractTime(long elapsedNanos) {
+            remainingNanos -= elapsedNanos;
+            remainingNanosAfterFirstLock -= elapsedNanos;
+        }
+
+        /** A release shortens both timeouts, and a later lock extends neither. */
+        void recordStatus(LockStatus status) {
+            long limitNanos = MAX_DELAY.plusMillis(status.remainingMillis()).toNanos();
+            remainingNanos = Math.min(remainingNanos, limitNanos);
+            hasObservedLock |= status.locked();
+            if (hasObservedLock) {
+                remainingNanosAfterFirstLock = Math.min(remainingNanosAfterFirstLock, limitNanos);
+            }
+        }
+
+        boolean isExpired() {
+            boolean isBehindLock = hasObservedLock && precedingLocks.stream().anyMatch(lock -> !lock.isRefused);
+            return (isBehindLock ? remainingNanosAfterFirstLock : remainingNanos) < 0;
+        }
+    }
 
     LockDeadline(SimulatedCluster cluster, CommitHistory history) {
         this.cluster = cluster;
@@ -48,21 +92,27 @@ final class LockDeadline implements Invariant {
     @Override
     public void onRequestSent(Site site, Request request) {
         if (request instanceof Request.Lock) {
-            pendingLockCounts.merge(new DocumentId(site, request.key()), 1, Integer::sum);
+            recordCommittedEntries(site, request.key());
+            getPendingLocks(site, request.key()).put(request, new LockAttempt());
         }
     }
 
     @Override
     public void onOperationCompleted(Operation operation) {
         if (operation.request() instanceof Request.Lock lock) {
-            pendingLockCounts.merge(new DocumentId(operation.site(), lock.key()), -1, Integer::sum);
-            if (operation.response() instanceof Response.LockGranted || operation.hasErrorCode(ErrorCode.AMBIGUOUS)) {
+            var pendingLocks = getPendingLocks(operation.site(), lock.key());
+            var attempt = Objects.requireNonNull(pendingLocks.get(lock));
+            attempt.isRefused = !(operation.response() instanceof Response.LockGranted)
+                    && !operation.hasErrorCode(ErrorCode.AMBIGUOUS);
+            if (!attempt.isRefused) {
+                recordCommittedEntries(operation.site(), lock.key());
                 getLockTimeouts(cluster.getGroup(operation.site(), lock.key()))
                         .merge(
                                 lock.key(),
                                 MAX_DELAY.plusMillis(lock.durationMillis()).toNanos(),
                                 Math::max);
             }
+            pendingLocks.remove(lock);
         }
     }
 
@@ -92,21 +142,26 @@ final class LockDeadline implements Invariant {
         return lockTimeoutsByGroup.computeIfAbsent(group, _ -> new LinkedHashMap<>());
     }
 
+    private Map<QueueEntry, EntryTimeout> getEntryTimeouts(GroupId group) {
+        return entryTimeoutsByGroup.computeIfAbsent(group, _ -> new LinkedHashMap<>());
+    }
+
+    private IdentityHashMap<Request, LockAttempt> getPendingLocks(Site site, Key key) {
+        return pendingLocksByDocument.computeIfAbsent(new DocumentId(site, key), _ -> new IdentityHashMap<>());
+    }
+
     private void checkDeadlines(Replica leader, long elapsedNanos) {
         getLockTimeouts(leader.group()).replaceAll((_, timeoutNanos) -> timeoutNanos - elapsedNanos);
-        var entryTimeouts = entryTimeoutsByGroup.computeIfAbsent(leader.group(), _ -> new HashMap<>());
-        entryTimeouts.replaceAll((_, timeoutNanos) -> timeoutNanos - elapsedNanos);
-        // A checker's read must not be the one that detects damage.
-        if (!leader.node().getDisks().engine().store().hasDamagedValue()) {
-            checkLocks(leader);
-            entryTimeoutsByGroup.put(leader.group(), checkQueueEntries(leader, entryTimeouts));
-        }
+        getEntryTimeouts(leader.group()).values().forEach(timeout -> timeout.subtractTime(elapsedNanos));
+        checkLocks(leader);
+        checkQueueEntries(leader);
     }
 
     private void checkLocks(Replica leader) {
         getLockTimeouts(leader.group()).entrySet().removeIf(timeout -> {
             var id = new DocumentId(leader.group().site(), timeout.getKey());
-            boolean isDue = timeout.getValue() < 0 && pendingLockCounts.getOrDefault(id, 0) == 0;
+            boolean isDue = timeout.getValue() < 0
+                    && getPendingLocks(id.site(), id.key()).isEmpty();
             if (isDue) {
                 var status = leader.getQueries().getLockStatus(id.key());
                 Violation.checkThat(!status.locked(), "P4: a lock outlasted the deadline", id, status);
@@ -115,46 +170,90 @@ final class LockDeadline implements Invariant {
         });
     }
 
-    /** Returns the remaining nanoseconds of each entry that is queued now. */
-    private Map<QueueEntry, Long> checkQueueEntries(Replica leader, Map<QueueEntry, Long> previousTimeouts) {
-        var timeouts = new HashMap<QueueEntry, Long>();
-        var statuses = new HashMap<Key, LockStatus>();
-        for (QueueEntry entry : listQueueEntries(leader)) {
-            var status = statuses.computeIfAbsent(entry.key(), leader.getQueries()::getLockStatus);
-            var id = new DocumentId(leader.group().site(), entry.key());
-            if (status.locked() && entriesBehindLockRequest.remove(entry)) {
-                previousTimeouts.remove(entry);
-            } else if (!status.locked()
-                    && !previousTimeouts.containsKey(entry)
-                    && pendingLockCounts.getOrDefault(id, 0) > 0) {
-                entriesBehindLockRequest.add(entry);
-            }
-            // A release shortens the timeout, and a later lock cannot extend it.
-            long timeoutNanos = Math.min(
-                    previousTimeouts.getOrDefault(entry, Long.MAX_VALUE),
-                    MAX_DELAY.plusMillis(status.remainingMillis()).toNanos());
-            Violation.checkThat(timeoutNanos >= 0, "P4: a queued write outlasted its deadline", leader, entry, status);
-            timeouts.put(entry, timeoutNanos);
+    private void checkQueueEntries(Replica leader) {
+        var timeouts = getEntryTimeouts(leader.group());
+        try {
+            var entries = listQueueEntries(leader, new byte[0], null);
+            timeouts.keySet().retainAll(new HashSet<>(entries));
+            recordEntries(leader, entries);
+        } catch (DamagedPartitionException _) {
+            // The timeouts of the known entries keep running, and each is read on its own when it expires.
+            cluster.getScheduler().addCoverage("lock.damaged_reads", 1);
         }
-        return timeouts;
+        timeouts.forEach((entry, timeout) -> {
+            if (timeout.isExpired() && isQueued(leader, entry)) {
+                throw new Violation(
+                        "P4: a queued write outlasted its deadline",
+                        leader,
+                        entry,
+                        leader.getQueries().getLockStatus(entry.key()));
+            }
+        });
     }
 
-    private static List<QueueEntry> listQueueEntries(Replica leader) {
-        if (leader.getQueries().getStatus().deferredCount() == 0) {
+    /** Orders the entries of {@code key} relative to a lock request, also between polls and without a leader. */
+    private void recordCommittedEntries(Site site, Key key) {
+        if (!history.isIntact(site, key)) {
+            return;
+        }
+        try {
+            cluster.listReplicas(cluster.getGroup(site, key)).stream()
+                    .max(Comparator.comparingLong(replica -> getStorage(replica).getAppliedIndex()))
+                    .ifPresent(replica -> recordEntries(
+                            replica,
+                            listQueueEntries(replica, encodeRowKey(key, 0), encodeRowKey(key, Long.MAX_VALUE))));
+        } catch (DamagedPartitionException _) {
+            cluster.getScheduler().addCoverage("lock.damaged_reads", 1);
+        }
+    }
+
+    private void recordEntries(Replica replica, List<QueueEntry> entries) {
+        var timeouts = getEntryTimeouts(replica.group());
+        var statuses = new HashMap<Key, LockStatus>();
+        for (QueueEntry entry : entries) {
+            timeouts.computeIfAbsent(
+                            entry,
+                            _ -> new EntryTimeout(
+                                    List.copyOf(getPendingLocks(replica.group().site(), entry.key())
+                                            .values())))
+                    .recordStatus(statuses.computeIfAbsent(entry.key(), replica.getQueries()::getLockStatus));
+        }
+    }
+
+    private static boolean isQueued(Replica replica, QueueEntry entry) {
+        return listQueueEntries(
+                        replica,
+                        encodeRowKey(entry.key(), entry.position()),
+                        encodeRowKey(entry.key(), entry.position() + 1))
+                .contains(entry);
+    }
+
+    private static List<QueueEntry> listQueueEntries(Replica replica, byte[] fromKey, byte @Nullable [] toKey) {
+        if (replica.getQueries().getStatus().deferredCount() == 0) {
             return List.of();
         }
-        var storage = leader.getShard()
-                .getStoreContext()
-                .getStorage()
-                .getPartition(leader.group().partition());
-        return storage
+        return getStorage(replica)
                 .getTable(Table.QUEUES.getId())
-                .scanRecords(new byte[0], null, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                .scanRecords(fromKey, toKey, Integer.MAX_VALUE, Integer.MAX_VALUE)
                 .stream()
                 .map(row -> {
                     var reader = new ByteReader(row.key());
                     return new QueueEntry(Key.readFrom(reader), reader.readLong(), Arrays.hashCode(row.value()));
                 })
                 .toList();
+    }
+
+    private static byte[] encodeRowKey(Key key, long position) {
+        var writer = new ByteWriter();
+        key.writeTo(writer);
+        writer.writeLong(position);
+        return writer.toByteArray();
+    }
+
+    private static PartitionStorage getStorage(Replica replica) {
+        return replica.getShard()
+                .getStoreContext()
+                .getStorage()
+                .getPartition(replica.group().partition());
     }
 }

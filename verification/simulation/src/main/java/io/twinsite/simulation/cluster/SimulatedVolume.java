@@ -48,7 +48,7 @@ public final class SimulatedVolume implements Volume {
         preallocatedBytes = Math.min(sizeBytes, preallocatedBytes + getUsableBytes());
     }
 
-    public long getUsedBytes() {
+    private long getUsedBytes() {
         NodeDisks disks = node.getDisks();
         return disks.walDisk().getUsedBytes()
                 + disks.engine().segmentDisk().getUsedBytes()
