@@ -1,20 +1,13 @@
 package io.twinsite.server.api;
 
+import static io.twinsite.server.node.IdleServices.createIdleServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.model.Site;
-import io.twinsite.protocol.config.Address;
-import io.twinsite.protocol.config.Credentials;
-import io.twinsite.protocol.config.Member;
-import io.twinsite.protocol.config.NodeConfig;
-import io.twinsite.protocol.config.NodeName;
-import io.twinsite.protocol.config.Tuning;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ClockAcceptance;
@@ -37,18 +30,9 @@ import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.membership.MembershipService;
-import io.twinsite.server.node.HealthState;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.server.node.SystemClock;
-import io.twinsite.server.peer.ClusterMembers;
-import io.twinsite.server.peer.ClusterRpc;
-import io.twinsite.server.peer.PeerIdentity;
-import io.twinsite.server.security.Authenticator;
-import io.twinsite.server.shard.ShardGroup;
-import io.twinsite.shard.routing.LeaderDirectory;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -175,38 +159,5 @@ class OpenApiTest {
 
     private static String toLowerCase(Object value) {
         return Objects.toString(value, "").toLowerCase(Locale.ROOT);
-    }
-
-    /** Returns the services of a node that has no shards, storage or sockets. */
-    private static NodeServices createIdleServices() {
-        var member = new Member(NodeName.parse("east-1"), Address.LOOPBACK_HOST, 1, 2, 3, "rack-1", null, true);
-        var config = new NodeConfig(
-                member.name(),
-                "test",
-                Path.of("unused"),
-                member.host(),
-                1,
-                1,
-                null,
-                null,
-                List.of(member),
-                Path.of("unused"),
-                null,
-                false,
-                Tuning.DEFAULTS);
-        var credentials = Credentials.generate();
-        var identity = PeerIdentity.fromConfig(config, credentials, ClusterVersion.createLatest());
-        var members = new ClusterMembers(config.members());
-        return new NodeServices(
-                config,
-                identity.self(),
-                new SystemClock("localhost"),
-                new Authenticator(credentials),
-                members,
-                new LeaderDirectory(Site.EAST, 1),
-                new ClusterRpc(new EmbeddedChannel().eventLoop(), identity, members),
-                null,
-                new HealthState(),
-                new ShardGroup(List.of(), 1));
     }
 }

@@ -12,6 +12,7 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.memory.MemoryDisk;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -53,6 +54,22 @@ class DamagedLogTest {
         assertThat(cluster.listReplicas(group))
                 .extracting(replica -> replica.getRaftStatus().blockedCause())
                 .contains(BlockedCause.DATA_DAMAGED);
+    }
+
+    /** The two intact replicas have applied the lost entries, and hold every acknowledged write. */
+    @Test
+    @ExpectedFailure(messagePattern = "leader beside blocked causes .*DATA_DAMAGED")
+    void electsLeaderIfOtherReplicasHaveAppliedLostEntries() throws IOException {
+        restartWithLostTermStart(/* isFlushStalled= */ true);
+
+        cluster.getScheduler().runFor(Duration.ofSeconds(60));
+
+        var blockedCauses = cluster.listReplicas(group).stream()
+                .map(replica -> replica.getRaftStatus().blockedCause())
+                .toList();
+        assertThat(cluster.findLeader(group))
+                .as("leader beside blocked causes %s", blockedCauses)
+                .isPresent();
     }
 
     /** Returns the last acknowledged write. One more write is only in the damaged log. */

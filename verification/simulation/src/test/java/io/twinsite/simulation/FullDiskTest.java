@@ -12,10 +12,12 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,6 +69,36 @@ class FullDiskTest {
         deleteDocuments(DOCUMENT_COUNT);
         scenario.waitUntilQuiescent();
         scenario.waitUntil(() -> countLeaderships(fullNode) > 0);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "partitions whose empty replica is not admitted")
+    void admitsEmptyReplicaWhileOneNodeIsFull() {
+        SimulatedNode emptyNode = eastNodes.get(1);
+        IntStream.range(0, 20).forEach(index -> scenario.putDocument(EAST, index));
+        eastNodes.getFirst().getVolume().limitFreeSpace(SimulatedVolume.RESERVE.reserveBytes() / 5);
+        scheduler.runFor(Duration.ofSeconds(15));
+        emptyNode.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
+        scheduler.runFor(Duration.ofSeconds(15));
+
+        emptyNode.startProcess();
+        for (int index = 0; index < 100; index++) {
+            var put = scenario.createPut(index);
+            var group = cluster.getGroup(EAST, put.key());
+            cluster.findLeader(group)
+                    .ifPresent(leader -> leader.process()
+                            .deliverInput(group.partition(), shard -> shard.submitRequest(put, _ -> {})));
+            scheduler.runFor(Duration.ofMillis(20));
+        }
+        scheduler.runFor(Duration.ofSeconds(60));
+
+        assertThat(cluster.getGroups().stream()
+                        .flatMap(group -> cluster.listReplicas(group).stream())
+                        .filter(replica -> replica.node() == emptyNode
+                                && replica.getRaftStatus().isRecovering())
+                        .map(replica -> replica.group().partition()))
+                .as("partitions whose empty replica is not admitted")
+                .isEmpty();
     }
 
     // Every third document is less garbage than a node with room tolerates, and empties no segment.

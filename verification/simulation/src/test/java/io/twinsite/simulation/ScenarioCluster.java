@@ -30,7 +30,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Two simulated sites of three nodes, for tests that script their own requests and faults. */
+/** Two simulated sites, by default of three nodes, for tests that script their own requests and faults. */
 final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     static final int PARTITION_COUNT = 4;
 
@@ -53,12 +53,16 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
 
     /** The cluster has {@code raftSettings.groupIdLimit()} partitions, and an engine that is scaled to the WAL. */
     ScenarioCluster(StoreSettings storeSettings, RaftSettings raftSettings, WalOptions walOptions) {
+        this(3, storeSettings, raftSettings, walOptions);
+    }
+
+    ScenarioCluster(int nodesPerSite, StoreSettings storeSettings, RaftSettings raftSettings, WalOptions walOptions) {
         int shardCount = walOptions.shardCount();
         int partitionCount = raftSettings.groupIdLimit();
         cluster = new SimulatedCluster(
                 scheduler,
                 new ClusterSettings(
-                        3,
+                        nodesPerSite,
                         partitionCount,
                         List.of(shardCount),
                         Duration.ofNanos(1),

@@ -12,6 +12,7 @@ import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -241,6 +242,17 @@ class HistoryCheckerTest {
         model.writeDocument(EAST, OperationType.DELETE, 20, Outcome.SUCCEEDED);
 
         assertThat(checkWithAbsentFinalReads().violations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "dropped_write|version_decreased")
+    void acceptsKeyThatIsCreatedAgainAfterPurge() {
+        model.upsertDocument(EAST, 5);
+        model.writeDocument(EAST, OperationType.DELETE, 10, Outcome.SUCCEEDED);
+        model.purgeTombstones();
+        model.upsertDocument(WEST, 20);
+
+        assertViolations();
     }
 
     private CheckReport checkWithAbsentFinalReads() {

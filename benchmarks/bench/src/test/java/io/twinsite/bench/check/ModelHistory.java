@@ -115,6 +115,17 @@ final class ModelHistory {
         return write != null;
     }
 
+    /** Drains replication, and removes the resulting tombstone with its vector at both sites. */
+    void purgeTombstones() {
+        sites.forEach((site, state) -> {
+            while (deliverWrite(site)) {
+                nowNanos++;
+            }
+            state.version = Version.NONE;
+            state.vector = VersionVector.EMPTY;
+        });
+    }
+
     void dropWrite(Site site) {
         sites.get(site).inbox.remove();
     }

@@ -3,6 +3,7 @@ package io.twinsite.shard.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,23 @@ final class LeaderDirectoryTest {
         }
 
         assertThat(directory.getRevision().counter()).isEqualTo(9);
+    }
+
+    /** A running node hears nothing from the leader for 6 s, and then two delayed announcements of a deposed one. */
+    @Test
+    @ExpectedFailure(messagePattern = "revision after the delayed claims")
+    void agreesOnRevisionAfterTwoDelayedClaimsWithoutEpochs() {
+        var connectedDirectory = new LeaderDirectory(Site.EAST, 2);
+        connectedDirectory.recordLocalLeader(0, 1, 9, 0);
+        directory.recordLocalLeader(0, 1, 9, 0);
+
+        directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(6).toNanos());
+        directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(8).toNanos());
+        directory.recordLocalLeader(0, 1, 9, Duration.ofSeconds(9).toNanos());
+
+        assertThat(directory.getRevision())
+                .as("revision after the delayed claims")
+                .isEqualTo(connectedDirectory.getRevision());
     }
 
     @Test

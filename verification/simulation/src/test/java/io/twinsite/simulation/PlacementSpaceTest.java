@@ -1,0 +1,93 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.RaftSettings;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The coordinator replaces a dead node while other nodes have little free space. */
+class PlacementSpaceTest {
+    private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(20);
+    private static final Duration REPLACEMENT_TIMEOUT = REPLACEMENT_DELAY.plusSeconds(60);
+    private static final long RESERVE_BYTES = SimulatedVolume.RESERVE.reserveBytes();
+
+    @Nested
+    class FourNodes {
+        @RegisterExtension
+        final ScenarioCluster scenario = createScenario(4, 4);
+
+        @Test
+        @ExpectedFailure(messagePattern = "put after the replacement delay.*DISK_FULL")
+        void acceptsPutsIfSurvivorsLackSpaceForMoreReplicas() {
+            SimulatedCluster cluster = scenario.getCluster();
+            List<SimulatedNode> nodes = cluster.getNodes(EAST);
+            putDocuments(scenario, 1600);
+            scenario.waitUntilQuiescent();
+            nodes.forEach(node -> node.getVolume().limitCapacity(RESERVE_BYTES + (256 << 10)));
+            nodes.getLast().killProcess();
+            putDocuments(scenario, 8);
+
+            cluster.getScheduler().runFor(REPLACEMENT_TIMEOUT);
+
+            assertThat(scenario.putDocument(EAST, 0))
+                    .as("put after the replacement delay")
+                    .isInstanceOf(Response.Written.class);
+        }
+    }
+
+    @Nested
+    class FiveNodes {
+        @RegisterExtension
+        final ScenarioCluster scenario = createScenario(5, 16);
+
+        @Test
+        @ExpectedFailure(messagePattern = "groups that include the dead node")
+        void replacesDeadNodeWhileAnotherIsFull() {
+            SimulatedCluster cluster = scenario.getCluster();
+            List<SimulatedNode> nodes = cluster.getNodes(EAST);
+            putDocuments(scenario, 100);
+            nodes.get(3).getVolume().limitFreeSpace(RESERVE_BYTES / 5);
+
+            nodes.getLast().killProcess();
+            cluster.getScheduler().runFor(REPLACEMENT_TIMEOUT);
+
+            assertThat(cluster.getGroups().stream()
+                            .filter(group -> group.site() == EAST)
+                            .filter(group -> cluster.findLeader(group)
+                                    .orElseThrow()
+                                    .getRaftStatus()
+                                    .membership()
+                                    .isMember(nodes.getLast().getId().number())))
+                    .as("groups that include the dead node")
+                    .isEmpty();
+        }
+    }
+
+    private static ScenarioCluster createScenario(int nodesPerSite, int partitionCount) {
+        var scenario = new ScenarioCluster(
+                nodesPerSite,
+                StoreSettings.DEFAULTS,
+                RaftSettings.createDefault(partitionCount),
+                new WalOptions(1, 64 << 10, 4));
+        scenario.getCluster().enableCoordinators(REPLACEMENT_DELAY);
+        return scenario;
+    }
+
+    private static void putDocuments(ScenarioCluster scenario, int documentCount) {
+        IntStream.range(0, documentCount)
+                .forEach(index -> assertThat(scenario.putDocument(EAST, index)).isInstanceOf(Response.Written.class));
+    }
+}
