@@ -62,6 +62,21 @@ class StreamMemoryTest {
     }
 
     @Test
+    void resendsLargeBodyAtOnceAfterLinkHasLostFrames() {
+        var sites = createSitesWithOneTarget(1, 1);
+        sites.east.outgoingPath.faultProbability = 1;
+        writeToEach(sites, sites.east.stores, Limits.MAX_BODY_BYTES);
+        sites.east.outgoingPath.stalled = true;
+        sites.advanceTime(Duration.ofMillis(100));
+        sites.east.outgoingPath.faultProbability = 0;
+        sites.advanceTime(Duration.ofSeconds(10));
+
+        sites.east.outgoingPath.stalled = false;
+
+        assertThat(sites.drainAndVerify()).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
     void freesBudgetOfLargeBodiesWhoseLinkHasStalled() {
         var sites = new SimulatedSites(2, 3);
         for (int partition = 0; partition < 3; partition++) {

@@ -96,7 +96,11 @@ final class OutboundSession {
         link.detachStream();
         rangeReader = null;
         acknowledgeBatches(Long.MAX_VALUE);
-        // The target may have dropped the message for lack of memory, which the messages of other links soon free.
+        releaseFragments(/* backoffTicks= */ 0);
+    }
+
+    /** The target may have dropped a large message for lack of memory, which the messages of other links soon free. */
+    void onClosedByTarget() {
         releaseFragments(Math.min(context.tickCount - largeMessageStartTick, MAX_BACKOFF_TICKS));
     }
 

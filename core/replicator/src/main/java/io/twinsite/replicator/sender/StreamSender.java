@@ -152,6 +152,7 @@ final class StreamSender {
             case Message.Opened opened -> handleOpened(current, opened, nowNanos);
             case Message.Closed _ -> {
                 isRefused = true;
+                current.onClosedByTarget();
                 retryLater(nowNanos);
             }
             case Message.BodyRequest request -> current.setRequestedBodies(request.sequences());
