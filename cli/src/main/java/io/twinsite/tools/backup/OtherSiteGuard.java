@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,9 @@ public final class OtherSiteGuard {
     private final Function<ContentWrite, CompletableFuture<WriteOutcome>> sender;
     private final Queue<RestoredBody> uncheckedBodies = new ConcurrentLinkedQueue<>();
     private final Semaphore lookupPermits = new Semaphore(MAX_CONCURRENT_LOOKUPS);
+    /** The writes sent for each lost document. One with attributes takes two, and the first may be queued. */
+    private final Map<Key, Integer> upsertCounts = new ConcurrentHashMap<>();
+
     private volatile List<PartitionSummary> sources = List.of();
     private long previousCheckNanos = System.nanoTime();
     private long lastCheckNanos = previousCheckNanos;
@@ -78,12 +82,11 @@ public final class OtherSiteGuard {
                 checkWrites();
             }
         }
-        // An absent or lost document has no lock.
-        boolean mayBeLocked = write.mode() == ContentWrite.Mode.REPLACE;
-        if (!mayBeLocked || !mayHaveQueue(write.key())) {
-            return sendAndRecord(write, mayBeLocked);
+        // A document that is deleted or lost at this site can still be locked at the other.
+        if (!mayHaveQueue(write.key()) || upsertCounts.containsKey(write.key())) {
+            return sendAndRecord(write, true);
         }
-        return CompletableFuture.supplyAsync(() -> hasWriteInTransit(write.key()), Thread::startVirtualThread)
+        return CompletableFuture.supplyAsync(() -> hasWriteInTransit(write), Thread::startVirtualThread)
                 .thenCompose(isChanged -> isChanged
                         ? CompletableFuture.completedFuture(
                                 new WriteOutcome(WriteOutcome.Status.REJECTED, "a newer write is at " + otherSite))
@@ -119,6 +122,9 @@ public final class OtherSiteGuard {
 
     private CompletableFuture<WriteOutcome> sendAndRecord(ContentWrite write, boolean needsQueueCheck) {
         var body = new RestoredBody(write.key(), Arrays.hashCode(write.content().body()), needsQueueCheck);
+        if (write.mode() == ContentWrite.Mode.UPSERT) {
+            upsertCounts.merge(write.key(), 1, Integer::sum);
+        }
         return sender.apply(write).whenComplete((_, _) -> uncheckedBodies.add(body));
     }
 
@@ -128,15 +134,16 @@ public final class OtherSiteGuard {
                 && summaries.get(key.getPartition(summaries.size())).deferredWriteCount() > 0;
     }
 
-    /** Returns this site's view of {@code key}, and then the other site's. */
-    private List<SiteView> fetchViews(Key key) {
+    /** Returns this site's view of {@code key}, which a lost document lacks, and then the other site's. */
+    private List<SiteView> fetchViews(Key key, boolean requiresLocalView) {
         String path =
                 ApiPaths.EXPLAIN.replace("{key}", HexFormat.of().withPrefix("%").formatHex(key.getBytes()));
         var request = ApiRequest.get(path).setParameter("omit_conflicts", true);
         lookupPermits.acquireUninterruptibly();
         try {
             var explanation = client.callUpgradedNode(() -> client.fetchJson(request, Explanation.class));
-            if (explanation.sites().size() < Sites.NAMES.size()) {
+            if (explanation.sites().stream().noneMatch(view -> view.site().equals(otherSite))
+                    || (requiresLocalView && explanation.sites().size() < Sites.NAMES.size())) {
                 throw new ToolException("the restore has stopped; run it again to continue: key=%s, %s"
                         .formatted(key, String.join("; ", explanation.notes())));
             }
@@ -148,8 +155,8 @@ public final class OtherSiteGuard {
         }
     }
 
-    private boolean hasWriteInTransit(Key key) {
-        List<SiteView> views = fetchViews(key);
+    private boolean hasWriteInTransit(ContentWrite write) {
+        List<SiteView> views = fetchViews(write.key(), write.mode() != ContentWrite.Mode.UPSERT);
         return views.getLast().queuedWriteCount() > 0 || getTimestamp(views.getLast()) > getTimestamp(views.getFirst());
     }
 
@@ -157,14 +164,15 @@ public final class OtherSiteGuard {
         return view.metadata() == null ? 0 : view.metadata().version().timestamp();
     }
 
-    // Covers the queues that formed since the previous check. One of a queue's writes is the restore's own.
+    // Covers the queues that formed since the previous check. A queue also holds the restore's own writes.
     private void requireNoQueuedLosers(List<Key> restoredKeys) {
         List<Key> keys = restoredKeys.stream()
                 .filter(this::mayHaveQueue)
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_LOOKUPS,
                         key -> Optional.of(key)
-                                .filter(_ -> fetchViews(key).getLast().queuedWriteCount() > 1)))
+                                .filter(_ -> fetchViews(key, false).getLast().queuedWriteCount()
+                                        > upsertCounts.getOrDefault(key, 1))))
                 .flatMap(Optional::stream)
                 .toList();
         if (!keys.isEmpty()) {

@@ -87,6 +87,29 @@ class BackupIT {
     }
 
     @Test
+    void restoreSkipsDeletedDocumentWithWriteQueuedAtOtherSite() {
+        ApiClient west = CLUSTER.getClient("west");
+        String key = "queued-after-delete";
+        CLUSTER.putDocument("east", key, "backed up");
+        CLUSTER.waitForDocument("west", key, "backed up");
+        var lock = west.fetchJson(ApiRequest.post(ApiPaths.LOCK, key).setParameter("ttl", "30s"), LockResult.class);
+        CLUSTER.getClient("east").fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, key));
+        west.fetchBytes(
+                ApiRequest.put(ApiPaths.DOCUMENT, key).setBody("scanned").setHeader("Prefer", "respond-async"));
+
+        try (var client = new ContentClient(CLUSTER.getClusterFile(), "east")) {
+            var guard = new OtherSiteGuard(CLUSTER.getClient("east"), "east", client::sendWrite);
+            var write = new ContentWrite(Key.of(key), Content.ofRaw(0, new byte[1]), ContentWrite.Mode.INSERT);
+
+            assertThat(guard.sendWrite(write).join().status()).isEqualTo(WriteOutcome.Status.REJECTED);
+        } finally {
+            west.fetchBytes(
+                    ApiRequest.delete(ApiPaths.LOCK, key).setHeader("Lock-Token", String.valueOf(lock.token())));
+        }
+        CLUSTER.waitForDocument("east", key, "scanned");
+    }
+
+    @Test
     void restoreNamesConcurrentWriteThatLostToIt() {
         OtherSiteGuard guard = restoreDuringWriteAtWest("named");
 
