@@ -21,10 +21,12 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -294,14 +296,8 @@ class ConflictApiIT {
     @Test
     void concurrentReadersOfLargeRecordStopNoNode() {
         createConflicts(CLUSTER, List.of("popular"), "l".repeat(10 << 20), "w".repeat(10 << 20));
-        var cluster = CLUSTER.getClusterFile();
-        URI node = cluster.getNode(NodeName.parse("west-1")).httpUrl();
-        String credentials =
-                Base64.getEncoder().encodeToString((cluster.username() + ":" + cluster.password()).getBytes(UTF_8));
         String id = listConflicts(west, Map.of("key", "popular")).getFirst().id();
-        var request = HttpRequest.newBuilder(node.resolve(ApiPaths.CONFLICTS + "/" + id))
-                .header("Authorization", "Basic " + credentials)
-                .build();
+        var request = createWestRequest(ApiPaths.CONFLICTS + "/" + id);
 
         try (var client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
@@ -316,6 +312,34 @@ class ConflictApiIT {
         }
         assertThat(List.of("west-1", "west-2", "west-3"))
                 .allMatch(name -> CLUSTER.getNode(name).isRunning());
+    }
+
+    @Test
+    void stalledExportsBlockNoOtherExport() throws IOException, InterruptedException {
+        List<String> keys =
+                IntStream.range(0, 80).mapToObj(index -> "stalled-" + index).toList();
+        createConflicts(CLUSTER, keys, "l".repeat(200_000), "w".repeat(200_000));
+        String path = ApiPaths.CONFLICT_EXPORT + "?scope=site&key_prefix=";
+        var client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        try {
+            for (int index = 0; index < 2; index++) {
+                var stalled = client.send(createWestRequest(path + "stalled-"), BodyHandlers.ofInputStream());
+                assertThat(stalled.body().readNBytes(1000)).hasSize(1000);
+            }
+
+            Map.of("absent-", 0, "stalled-", keys.size())
+                    .forEach((prefix, recordCount) -> assertThat(
+                                    client.sendAsync(createWestRequest(path + prefix), BodyHandlers.ofString())
+                                            .thenApply(response -> response.body()
+                                                    .lines()
+                                                    .filter(line -> !line.isBlank())
+                                                    .count()))
+                            .succeedsWithin(Duration.ofSeconds(20))
+                            .isEqualTo(recordCount + 1L));
+        } finally {
+            client.shutdownNow();
+        }
     }
 
     @Test
@@ -389,6 +413,16 @@ class ConflictApiIT {
         assertProblem(west, restore.setHeader("If-Match", "*"), ProblemCode.UNAVAILABLE);
         west.fetchBytes(restore.setParameter("ignore_other_site", true));
         assertThat(CLUSTER.getDocument("west", "in-transit")).isEqualTo("older");
+    }
+
+    private static HttpRequest createWestRequest(String path) {
+        var cluster = CLUSTER.getClusterFile();
+        URI node = cluster.getNode(NodeName.parse("west-1")).httpUrl();
+        String credentials =
+                Base64.getEncoder().encodeToString((cluster.username() + ":" + cluster.password()).getBytes(UTF_8));
+        return HttpRequest.newBuilder(node.resolve(path))
+                .header("Authorization", "Basic " + credentials)
+                .build();
     }
 
     private List<ConflictExportLine> exportConflicts(Map<String, String> filter) {

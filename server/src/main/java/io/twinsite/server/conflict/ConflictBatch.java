@@ -1,6 +1,7 @@
 package io.twinsite.server.conflict;
 
 import io.twinsite.model.ConflictRecord;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,25 @@ record ConflictBatch(List<Entry> entries, byte @Nullable [] nextCursor) {
         return entries.stream()
                 .mapToInt(entry -> entry.conflict().getContentBytes())
                 .sum();
+    }
+
+    /** Returns one or more consecutive batches, each with at most {@code maxContentBytes} or a single record. */
+    List<ConflictBatch> splitByContentBytes(int maxContentBytes) {
+        var slices = new ArrayList<ConflictBatch>();
+        var sliceEntries = new ArrayList<Entry>();
+        long sliceBytes = 0;
+        for (Entry entry : entries) {
+            if (!sliceEntries.isEmpty() && sliceBytes + entry.contentBytes() > maxContentBytes) {
+                slices.add(
+                        new ConflictBatch(sliceEntries, sliceEntries.getLast().position()));
+                sliceEntries = new ArrayList<>();
+                sliceBytes = 0;
+            }
+            sliceEntries.add(entry);
+            sliceBytes += entry.contentBytes();
+        }
+        slices.add(new ConflictBatch(sliceEntries, nextCursor));
+        return slices;
     }
 
     /**

@@ -51,8 +51,7 @@ public final class ConflictLog {
     private static final int MAX_CONCURRENT_BODY_READS = 64;
     private static final int SCAN_PAGE_RECORD_COUNT = 256;
     private static final int SCAN_THREADS_PER_SITE = 32;
-    // Leaves most of the node's budget to other clients while an export's own is slow.
-    private static final int MAX_SCAN_CONTENT_BYTES = 8 << 20;
+    private static final int MAX_SCAN_SLICE_BYTES = 1 << 20;
     private static final int MAX_UNRESERVED_BYTES = 16 << 10;
     // An export cannot resume, and keeps its client waiting with padding.
     private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofMinutes(10);
@@ -61,9 +60,11 @@ public final class ConflictLog {
     // Exceeds the largest batch: its byte limit plus one record's two bodies.
     private final ReadBudget contentBudget = ReadBudget.createHeapShare("conflict records", 64 << 20);
     /** The part of {@link #contentBudget} that all exports together may hold. */
-    private final ReadBudget scanShare = contentBudget.createHalfShare("the records of exports");
+    private final ExportBudget scanShare =
+            new ExportBudget(contentBudget.createHalfShare("the records of exports"), SCAN_MEMORY_TIMEOUT);
 
-    private final ReadBudget scanBudget = ReadBudget.createHeapShare("conflict exports", 48 << 20);
+    private final ExportBudget scanBudget =
+            new ExportBudget(ReadBudget.createHeapShare("conflict exports", 48 << 20), SCAN_MEMORY_TIMEOUT);
     private final Semaphore mergePermits = new Semaphore(MAX_CONCURRENT_MERGES, true);
     private final Procedure<ListQuery, ListResult> listProcedure;
     private final Procedure<FindQuery, FindResult> findProcedure;
@@ -94,7 +95,7 @@ public final class ConflictLog {
     public Page readPage(ConflictQuery query, byte @Nullable [] cursor, int limit, Reservation reservation) {
         while (true) {
             var contentBytes = new AtomicInteger();
-            ConflictBatch batch = tryMergeBatch(query, cursor, limit, byteCount -> {
+            ConflictBatch batch = tryMergeBatch(query, cursor, limit, Integer.MAX_VALUE, byteCount -> {
                 contentBytes.set(byteCount);
                 return byteCount <= MAX_UNRESERVED_BYTES || reservation.tryGrowTo(byteCount);
             });
@@ -111,17 +112,19 @@ public final class ConflictLog {
      * merged log would read most records several times (journal/http-api.md).
      */
     public void scanConflicts(ConflictQuery query, Consumer<List<ConflictRecord>> consumer) {
+        ExportBudget.Quota contentQuota = scanShare.createQuota();
         // One merged page completes a small result in one round trip, and finds the unreachable partitions.
-        byte[] cursor = scanFirstPage(query, consumer);
+        byte[] cursor = scanFirstPage(query, contentQuota, consumer);
         if (cursor != null) {
-            var bytePermits = new Semaphore(MAX_SCAN_CONTENT_BYTES, true);
+            ExportBudget.Quota inlineQuota = scanBudget.createQuota();
             Blocking.runConcurrently(
                     query.getSites(),
                     Site.values().length,
                     site -> Blocking.runConcurrently(
                             selectPartitions(query.getFilter()),
                             SCAN_THREADS_PER_SITE,
-                            partition -> scanPartition(query, site, partition, cursor, bytePermits, consumer)));
+                            partition -> scanPartition(
+                                    query, site, partition, cursor, inlineQuota, contentQuota, consumer)));
         }
     }
 
@@ -171,14 +174,16 @@ public final class ConflictLog {
 
     /** Returns null unless {@code reserver} accepts the size of the batch's contents. */
     private @Nullable ConflictBatch tryMergeBatch(
-            ConflictQuery query, byte @Nullable [] cursor, int limit, IntPredicate reserver) {
+            ConflictQuery query, byte @Nullable [] cursor, int limit, int maxContentBytes, IntPredicate reserver) {
         mergePermits.acquireUninterruptibly();
         try {
             List<Integer> partitions = selectPartitions(query.getFilter());
             var runs = Blocking.mapConcurrently(
                     query.getSites(), site -> readRuns(query, site, partitions, cursor, limit));
             var batch = ConflictMerger.mergeRuns(
-                    runs.stream().flatMap(List::stream).toList(), limit, Deadline.fromNow(MERGE_TIMEOUT));
+                            runs.stream().flatMap(List::stream).toList(), limit, Deadline.fromNow(MERGE_TIMEOUT))
+                    .splitByContentBytes(maxContentBytes)
+                    .getFirst();
             return reserver.test(batch.countContentBytes()) ? batch : null;
         } finally {
             mergePermits.release();
@@ -194,16 +199,25 @@ public final class ConflictLog {
                 selectPolicy(site));
     }
 
-    private byte @Nullable [] scanFirstPage(ConflictQuery query, Consumer<List<ConflictRecord>> consumer) {
-        try (var share = scanShare.openReservation(SCAN_MEMORY_TIMEOUT);
-                var reservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
-            share.growTo(ConflictMerger.MAX_CONTENT_BYTES);
-            Page page = readPage(query, null, SCAN_PAGE_RECORD_COUNT, reservation);
-            share.shrinkTo(page.conflicts().stream()
-                    .mapToLong(ConflictRecord::getContentBytes)
-                    .sum());
-            consumer.accept(page.conflicts());
-            return page.nextCursor();
+    private byte @Nullable [] scanFirstPage(
+            ConflictQuery query, ExportBudget.Quota contentQuota, Consumer<List<ConflictRecord>> consumer) {
+        // The first attempt reserves nothing, so a small export never waits for another.
+        var requiredBytes = new AtomicInteger();
+        while (true) {
+            int reservedBytes = requiredBytes.get();
+            try (var _ = contentQuota.reserveBytes(reservedBytes);
+                    var reservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+                reservation.growTo(reservedBytes);
+                ConflictBatch batch =
+                        tryMergeBatch(query, null, SCAN_PAGE_RECORD_COUNT, MAX_SCAN_SLICE_BYTES, byteCount -> {
+                            requiredBytes.set(Math.max(byteCount, MAX_SCAN_SLICE_BYTES));
+                            return byteCount <= Math.max(reservedBytes, MAX_UNRESERVED_BYTES);
+                        });
+                if (batch != null) {
+                    consumer.accept(loadOmittedBodies(batch.entries()));
+                    return batch.nextCursor();
+                }
+            }
         }
     }
 
@@ -212,11 +226,12 @@ public final class ConflictLog {
             Site site,
             int partition,
             byte[] firstCursor,
-            Semaphore bytePermits,
+            ExportBudget.Quota inlineQuota,
+            ExportBudget.Quota contentQuota,
             Consumer<List<ConflictRecord>> consumer) {
         for (byte[] cursor = firstCursor; cursor != null; ) {
-            try (var inlineReservation = scanBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
-                inlineReservation.growTo(InlineBudget.computeMaxBytes(SCAN_PAGE_RECORD_COUNT));
+            try (var inlineReservation =
+                    inlineQuota.reserveBytes(InlineBudget.computeMaxBytes(SCAN_PAGE_RECORD_COUNT))) {
                 List<ListResult> results =
                         readBatches(query, site, List.of(partition), cursor, _ -> SCAN_PAGE_RECORD_COUNT);
                 if (results.isEmpty()) {
@@ -224,15 +239,12 @@ public final class ConflictLog {
                 }
                 ConflictBatch batch = results.getFirst().batch();
                 inlineReservation.shrinkTo(batch.countInlineBytes());
-                int permitCount = Math.min(batch.countContentBytes(), MAX_SCAN_CONTENT_BYTES);
-                bytePermits.acquireUninterruptibly(permitCount);
-                try (var share = scanShare.openReservation(SCAN_MEMORY_TIMEOUT);
-                        var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
-                    share.growTo(batch.countContentBytes());
-                    contentReservation.growTo(batch.countContentBytes());
-                    consumer.accept(loadOmittedBodies(batch.entries()));
-                } finally {
-                    bytePermits.release(permitCount);
+                for (ConflictBatch slice : batch.splitByContentBytes(MAX_SCAN_SLICE_BYTES)) {
+                    try (var _ = contentQuota.reserveBytes(slice.countContentBytes());
+                            var contentReservation = contentBudget.openReservation(SCAN_MEMORY_TIMEOUT)) {
+                        contentReservation.growTo(slice.countContentBytes());
+                        consumer.accept(loadOmittedBodies(slice.entries()));
+                    }
                 }
                 cursor = batch.nextCursor();
             }

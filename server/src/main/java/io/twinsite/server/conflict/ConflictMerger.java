@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges sorted runs of conflict records, reading more of a run only when the output needs it. */
 final class ConflictMerger {
-    static final long MAX_CONTENT_BYTES = 16 << 20;
+    private static final long MAX_CONTENT_BYTES = 16 << 20;
     private static final int MARGIN_STANDARD_DEVIATIONS = 3;
 
     private ConflictMerger() {}

@@ -35,6 +35,10 @@ public final class ReadBudget {
         return new ReadBudget(shareName, capacityBytes / 2);
     }
 
+    public int getCapacityBytes() {
+        return capacityBytes;
+    }
+
     public int getAvailableBytes() {
         return permits.availablePermits();
     }
