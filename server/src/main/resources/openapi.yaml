@@ -992,7 +992,7 @@ components:
         document_count: { type: [integer, "null"], format: int64 }
         serving_alone:
           type: boolean
-          description: The leader has not reached the other site, and the partition has never exchanged a write with it.
+          description: The partition serves because of `site serve-empty`, and has not reached the other site since.
     Problem:
       type: object
       properties:

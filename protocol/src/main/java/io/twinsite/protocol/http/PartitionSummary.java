@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the leader's node name; null if there is none
  * @param problem why the partition does not serve; null if it does
- * @param servingAlone whether the leader has not reached the other site, and the sites have never exchanged a write
+ * @param servingAlone whether the partition has not reached the other site since {@code site serve-empty}
  */
 public record PartitionSummary(
         String site,

@@ -42,7 +42,7 @@ public record ShardReport(
      * A partition that the shard leads.
      *
      * @param awaitingPeer see {@link Partition#isAwaitingPeer}
-     * @param servingAlone whether it has not reached the other site, and has never exchanged a write with it
+     * @param servingAlone whether it has not reached the other site since {@code site serve-empty}
      * @param futureVersionCount see {@link Partition#getFutureVersionCount}
      */
     public record LedPartition(

@@ -26,13 +26,16 @@ public final class StreamIdentity {
     /** Set in the ID of a stream that replaces another because the partition started empty, and clear in any other. */
     private static final long STARTED_EMPTY_FLAG = 1;
 
+    /** The first generation's lowest branch ID, which only {@link #logEmptyBranch} logs. */
+    private static final long EMPTY_BRANCH_ID = 1L << Integer.SIZE;
+
     private final LeaderState state;
     private final long branchId;
 
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
         this.state = state;
-        this.branchId = createIdAfter(state.getValue(HeaderField.BRANCH_ID));
+        this.branchId = Math.max(createIdAfter(state.getValue(HeaderField.BRANCH_ID)), EMPTY_BRANCH_ID + 1);
         if (state.getLog().isHistoryUnconfirmed()
                 && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
             state.setValue(
@@ -110,10 +113,9 @@ public final class StreamIdentity {
                 && state.getValue(HeaderField.VERIFIED_STREAM_ID) == state.getValue(HeaderField.OUTBOUND_STREAM_ID);
     }
 
-    /** Returns whether this side has neither sent nor received a mutation, and this leadership has had no handshake. */
+    /** Returns whether neither a handshake nor an inbound mutation has followed {@link #logEmptyBranch}. */
     public boolean isServingAlone() {
-        return state.getValue(HeaderField.BRANCH_LIMIT) != NO_LIMIT
-                && getLoggedBranchEnd() == 0
+        return state.getValue(HeaderField.BRANCH_ID) == EMPTY_BRANCH_ID
                 && state.getValue(HeaderField.INBOUND_BRANCH_ID) == StreamPosition.NO_BRANCH;
     }
 
@@ -132,7 +134,7 @@ public final class StreamIdentity {
      */
     public void logEmptyBranch() {
         if (state.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH) {
-            state.setValue(HeaderField.BRANCH_ID, branchId ^ 1);
+            state.setValue(HeaderField.BRANCH_ID, EMPTY_BRANCH_ID);
         }
     }
 

@@ -228,6 +228,35 @@ class EmptyPartitionTest {
         assertThat(emptied.getPartition().isAwaitingPeer()).isFalse();
     }
 
+    @Test
+    void restartAfterHandshakeWithoutMutationsIsNotServingAlone() {
+        emptied.wipeDisks();
+        pair.advanceTime(OBSERVATION);
+        pair.setLinkStalled(true);
+        emptied.failOver();
+
+        assertThat(isServingAlone()).isFalse();
+    }
+
+    @Test
+    void servesAloneOnlyFromOverrideUntilHandshake() {
+        wipeWithLinkCut(History.IN_BACKLOG_OF_INTACT_SITE);
+        assertThat(isServingAlone()).isFalse();
+
+        emptied.serveEmpty();
+        pair.advanceTime(OBSERVATION);
+        emptied.writeDocument("early", "1");
+        emptied.failOver();
+        assertThat(isServingAlone()).isTrue();
+
+        pair.waitUntilConverged();
+        assertThat(isServingAlone()).isFalse();
+    }
+
+    private boolean isServingAlone() {
+        return emptied.getPartition().getOutboundStream().getIdentity().isServingAlone();
+    }
+
     private void wipeWithLinkCut(History history) {
         pair.waitUntilConverged();
         pair.setLinkStalled(history == History.IN_BACKLOG_OF_INTACT_SITE);
