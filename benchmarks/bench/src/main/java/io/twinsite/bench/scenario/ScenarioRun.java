@@ -16,6 +16,8 @@ import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Workload;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.Sites;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.importer.Importer;
 import io.twinsite.tools.importer.ImporterSettings;
 import io.twinsite.tools.local.LocalCluster;
@@ -162,9 +164,18 @@ public final class ScenarioRun {
     /** Starts an importer for this client's share of the partitions at each site. */
     void startImporters(boolean rewritesBody, Duration delay) {
         for (String site : Sites.NAMES) {
-            var settings = new ImporterSettings(
-                    site, options.getClientSettings().share(), /* startsAtEnd= */ true, rewritesBody, delay);
-            importers.add(new Importer(clusterFile, settings));
+            var share = options.getClientSettings().share();
+            try {
+                importers.add(new Importer(
+                        clusterFile, new ImporterSettings(site, share, /* startsAtEnd= */ true, rewritesBody, delay)));
+            } catch (ApiException refusal) {
+                if (refusal.getCode() != ProblemCode.INVALID_REQUEST) {
+                    throw refusal;
+                }
+                // An upgrade test begins on a release that cannot name the end of its feed.
+                importers.add(new Importer(
+                        clusterFile, new ImporterSettings(site, share, /* startsAtEnd= */ false, rewritesBody, delay)));
+            }
         }
     }
 
