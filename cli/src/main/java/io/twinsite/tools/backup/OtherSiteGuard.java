@@ -1,5 +1,7 @@
 package io.twinsite.tools.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twinsite.model.Key;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.config.Sites;
@@ -10,15 +12,16 @@ import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.Explanation.SiteView;
 import io.twinsite.protocol.http.PartitionList;
 import io.twinsite.protocol.http.PartitionSummary;
+import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -59,12 +62,14 @@ public final class OtherSiteGuard {
     private final Map<Key, Integer> upsertCounts = new ConcurrentHashMap<>();
 
     private volatile List<PartitionSummary> sources = List.of();
+    private List<PartitionSummary> localSummaries = List.of();
+    private long summaryRequestNanos;
     private long previousCheckNanos = System.nanoTime();
     private long lastCheckNanos = previousCheckNanos;
     private long nextCheckNanos;
     private @Nullable ToolException failure;
 
-    private record RestoredBody(Key key, int bodyHash, boolean needsQueueCheck) {}
+    private record RestoredBody(Key key, int bodyHash, boolean needsQueueCheck, long completionNanos) {}
 
     /** Waits until {@code site}, to which {@code client} belongs, has every write that the other site has acknowledged. */
     public OtherSiteGuard(
@@ -100,16 +105,16 @@ public final class OtherSiteGuard {
         }
         long startNanos = System.nanoTime();
         var bodyHashes = new HashMap<Key, Integer>();
-        var uncheckedKeys = new ArrayList<Key>();
+        var completionNanosByKey = new HashMap<Key, Long>();
         for (var body = uncheckedBodies.poll(); body != null; body = uncheckedBodies.poll()) {
             bodyHashes.put(body.key(), body.bodyHash());
             if (body.needsQueueCheck()) {
-                uncheckedKeys.add(body.key());
+                completionNanosByKey.put(body.key(), body.completionNanos());
             }
         }
         try {
             waitForArrival("the restore has stopped, and those that lose to it will be in the conflict log");
-            requireNoQueuedLosers(uncheckedKeys);
+            requireNoQueuedLosers(completionNanosByKey);
             requireNoLosers(bodyHashes);
         } catch (ToolException e) {
             failure = e;
@@ -121,11 +126,13 @@ public final class OtherSiteGuard {
     }
 
     private CompletableFuture<WriteOutcome> sendAndRecord(ContentWrite write, boolean needsQueueCheck) {
-        var body = new RestoredBody(write.key(), Arrays.hashCode(write.content().body()), needsQueueCheck);
+        int bodyHash = Arrays.hashCode(write.content().body());
         if (write.mode() == ContentWrite.Mode.UPSERT) {
             upsertCounts.merge(write.key(), 1, Integer::sum);
         }
-        return sender.apply(write).whenComplete((_, _) -> uncheckedBodies.add(body));
+        return sender.apply(write)
+                .whenComplete((_, _) -> uncheckedBodies.add(
+                        new RestoredBody(write.key(), bodyHash, needsQueueCheck, System.nanoTime())));
     }
 
     private boolean mayHaveQueue(Key key) {
@@ -138,10 +145,9 @@ public final class OtherSiteGuard {
     private List<SiteView> fetchViews(Key key, boolean requiresLocalView) {
         String path =
                 ApiPaths.EXPLAIN.replace("{key}", HexFormat.of().withPrefix("%").formatHex(key.getBytes()));
-        var request = ApiRequest.get(path).setParameter("omit_conflicts", true);
         lookupPermits.acquireUninterruptibly();
         try {
-            var explanation = client.callUpgradedNode(() -> client.fetchJson(request, Explanation.class));
+            var explanation = fetchExplanation(path);
             if (explanation.sites().stream().noneMatch(view -> view.site().equals(otherSite))
                     || (requiresLocalView && explanation.sites().size() < Sites.NAMES.size())) {
                 throw new ToolException("the restore has stopped; run it again to continue: key=%s, %s"
@@ -155,6 +161,18 @@ public final class OtherSiteGuard {
         }
     }
 
+    private Explanation fetchExplanation(String path) {
+        try {
+            return client.fetchJson(ApiRequest.get(path).setParameter("omit_conflicts", true), Explanation.class);
+        } catch (ApiException e) {
+            if (e.getCode() != ProblemCode.INVALID_REQUEST) {
+                throw e;
+            }
+            // Release 0.2.0 lacks omit_conflicts, which only shortens the response.
+            return client.fetchJson(ApiRequest.get(path), Explanation.class);
+        }
+    }
+
     private boolean hasWriteInTransit(ContentWrite write) {
         List<SiteView> views = fetchViews(write.key(), write.mode() != ContentWrite.Mode.UPSERT);
         return views.getLast().queuedWriteCount() > 0 || getTimestamp(views.getLast()) > getTimestamp(views.getFirst());
@@ -164,15 +182,15 @@ public final class OtherSiteGuard {
         return view.metadata() == null ? 0 : view.metadata().version().timestamp();
     }
 
-    // Covers the queues that formed since the previous check. A queue also holds the restore's own writes.
-    private void requireNoQueuedLosers(List<Key> restoredKeys) {
-        List<Key> keys = restoredKeys.stream()
+    // Covers the queues that formed since the previous check. A queue also holds the restore's delivered writes.
+    private void requireNoQueuedLosers(Map<Key, Long> completionNanosByKey) {
+        List<Key> keys = completionNanosByKey.keySet().stream()
                 .filter(this::mayHaveQueue)
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_LOOKUPS,
                         key -> Optional.of(key)
                                 .filter(_ -> fetchViews(key, false).getLast().queuedWriteCount()
-                                        > upsertCounts.getOrDefault(key, 1))))
+                                        > countDeliveredWrites(key, requireNonNull(completionNanosByKey.get(key))))))
                 .flatMap(Optional::stream)
                 .toList();
         if (!keys.isEmpty()) {
@@ -186,14 +204,26 @@ public final class OtherSiteGuard {
         }
     }
 
+    /** Returns how many of the restore's writes to {@code key} are known to have reached the other site. */
+    private int countDeliveredWrites(Key key, long completionNanos) {
+        long ageMillis = TimeUnit.NANOSECONDS.toMillis(summaryRequestNanos - completionNanos);
+        boolean isDelivered = !localSummaries.isEmpty()
+                && hasDelivered(localSummaries.get(key.getPartition(localSummaries.size())), ageMillis);
+        return isDelivered ? upsertCounts.getOrDefault(key, 1) : 0;
+    }
+
     private void waitForArrival(String consequence) {
         long startNanos = System.nanoTime();
         var arrivedPartitions = new HashSet<Integer>();
         boolean hasArrived = Polling.waitUntil(ARRIVAL_TIMEOUT, () -> {
-            long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            summaryRequestNanos = System.nanoTime();
+            long waitedMillis = TimeUnit.NANOSECONDS.toMillis(summaryRequestNanos - startNanos);
             List<PartitionSummary> summaries = client.fetchJson(
                             ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "all"), PartitionList.class)
                     .partitions();
+            localSummaries = summaries.stream()
+                    .filter(summary -> !summary.site().equals(otherSite))
+                    .toList();
             sources = summaries.stream()
                     .filter(summary -> summary.site().equals(otherSite))
                     .toList();
