@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.Role;
+import io.twinsite.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +85,52 @@ class MembershipChangeTest {
         cluster.waitUntilConverged();
 
         assertThat(cluster.getStatus(1, GROUP).role()).isEqualTo(Role.REMOVED);
+    }
+
+    @Test
+    void removesOrphanByAnnouncementAfterItsSalvage() {
+        moveGroup(List.of(4, 5, 6));
+        cluster.getNode(5).killProcess();
+        cluster.getNode(6).killProcess();
+        SimulatedNode survivor = cluster.getNode(1);
+        survivor.raft.forceRecovery(GROUP, List.of(1));
+        cluster.waitUntil(() -> {
+            survivor.raft.announceMembership(GROUP, 4);
+            cluster.loop.advanceTime(3_000);
+            return cluster.getEventCount("salvage started") == 1;
+        });
+        assertThat(cluster.getStatus(4, GROUP).lastIndex()).isZero();
+
+        survivor.raft.announceMembership(GROUP, 4);
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getStatus(4, GROUP).role()).isEqualTo(Role.REMOVED);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "leaderId with blockedCause=DATA_DAMAGED")
+    void electsLeaderIfOnlyLearnerHasCopyOfDamagedEntry() {
+        cluster.waitUntil(() -> cluster.advanceMembership(GROUP, new Membership(List.of(1, 2, 3), List.of(4), 1)));
+        cluster.waitUntilConverged();
+        cluster.network.isolateNode(2);
+        cluster.network.isolateNode(3);
+        cluster.tryProposeValue(GROUP);
+        cluster.tryProposeValue(GROUP);
+        cluster.loop.advanceTime(100);
+        long lastIndex = cluster.getStatus(4, GROUP).lastIndex();
+        assertThat(lastIndex).isEqualTo(cluster.getStatus(2, GROUP).lastIndex() + 2);
+        cluster.nodes.forEach(SimulatedNode::killProcess);
+        var disk = cluster.getNode(1).copyDisk();
+        disk.logStore().damageEntry(GROUP, lastIndex - 1);
+        cluster.getNode(1).replaceDisk(disk);
+
+        cluster.network.healLinks();
+        cluster.nodes.forEach(SimulatedNode::startProcess);
+        cluster.loop.advanceTime(30_000);
+
+        assertThat(cluster.findLeaderId(GROUP))
+                .as("leaderId with blockedCause=%s", cluster.getStatus(1, GROUP).blockedCause())
+                .isNotZero();
     }
 
     @Test

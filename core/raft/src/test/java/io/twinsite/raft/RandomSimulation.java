@@ -178,13 +178,23 @@ final class RandomSimulation {
 
     /** The first call may only connect two nodes that share no group. */
     private void announceMemberships() {
+        long salvageCount = cluster.getEventCount("salvage started");
+        sendAnnouncements();
+        cluster.loop.advanceTime(MAX_OUTAGE_MILLIS / 2);
+        // A replica drops the announcement that starts its salvage. The placement controller also repeats it.
+        if (cluster.getEventCount("salvage started") > salvageCount) {
+            sendAnnouncements();
+        }
+        cluster.loop.advanceTime(MAX_OUTAGE_MILLIS / 2);
+    }
+
+    private void sendAnnouncements() {
         for (SimulatedNode node : cluster.nodes) {
             cluster.nodes.stream()
                     .filter(peer -> peer.nodeId != node.nodeId)
                     .forEach(peer -> cluster.getGroupIds()
                             .forEach(groupId -> node.raft.announceMembership(groupId, peer.nodeId)));
         }
-        cluster.loop.advanceTime(MAX_OUTAGE_MILLIS);
     }
 
     /** A restarted sole member waits for an operator. A group of three voters never needs one. */
