@@ -1,6 +1,7 @@
 package io.twinsite.server.node;
 
 import io.twinsite.files.Directories;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.SalvagedItem;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -12,24 +13,63 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
-/** One discarded replica's items, each after its length, in gzip members. */
+/** One discarded replica's items, each after its length, in gzip members. A negated length marks a conflict record that omits its winner's content, which equals the last one in the file. */
 public record PendingSalvageFile(Path path) {
     static final String SUFFIX = ".pending";
 
-    static Stream<byte[]> encodeItem(SalvagedItem item) {
-        byte[] bytes = item.encode();
-        return Stream.of(ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).array(), bytes);
+    record StoredItem(SalvagedItem item, boolean isWinnerOmitted) {
+        Stream<byte[]> encodeItem() {
+            byte[] bytes = item.encode();
+            int signedLength = isWinnerOmitted ? -bytes.length : bytes.length;
+            return Stream.of(
+                    ByteBuffer.allocate(Integer.BYTES).putInt(signedLength).array(), bytes);
+        }
+    }
+
+    /** Tracks the last winner's content while a batch is written or a file is read. */
+    static final class WinnerDeduplicator {
+        private WinnerContent lastWinner = WinnerContent.UNAVAILABLE;
+
+        StoredItem omitRepeatedWinner(SalvagedItem item) {
+            if (item instanceof SalvagedItem.Conflict(var conflict)
+                    && lastWinner.state() == WinnerContent.State.PRESENT
+                    && conflict.winnerContent().equals(lastWinner)) {
+                return new StoredItem(replaceWinner(item, WinnerContent.UNAVAILABLE), true);
+            }
+            recordWinner(item);
+            return new StoredItem(item, false);
+        }
+
+        SalvagedItem restoreWinner(StoredItem stored) {
+            recordWinner(stored.item());
+            return stored.isWinnerOmitted() ? replaceWinner(stored.item(), lastWinner) : stored.item();
+        }
+
+        private void recordWinner(SalvagedItem item) {
+            if (item instanceof SalvagedItem.Conflict(var conflict)
+                    && conflict.winnerContent().state() == WinnerContent.State.PRESENT) {
+                lastWinner = conflict.winnerContent();
+            }
+        }
+
+        private static SalvagedItem replaceWinner(SalvagedItem item, WinnerContent winner) {
+            var conflict = ((SalvagedItem.Conflict) item).conflict();
+            return new SalvagedItem.Conflict(
+                    conflict.withContents(conflict.bodyState(), conflict.loserContent(), winner));
+        }
     }
 
     /** Visits items until {@code visitor} returns false. Returns true, with every checksum verified, if it never did. */
     public boolean visitItems(Predicate<SalvagedItem> visitor) {
+        var winners = new WinnerDeduplicator();
         try (var file = Files.newInputStream(path);
                 var input = new BufferedInputStream(new GZIPInputStream(new BufferedInputStream(file)))) {
             for (byte[] length = input.readNBytes(Integer.BYTES);
                     length.length > 0;
                     length = input.readNBytes(Integer.BYTES)) {
-                if (!visitor.test(SalvagedItem.decode(
-                        input.readNBytes(ByteBuffer.wrap(length).getInt())))) {
+                int signedLength = ByteBuffer.wrap(length).getInt();
+                var item = SalvagedItem.decode(input.readNBytes(Math.abs(signedLength)));
+                if (!visitor.test(winners.restoreWinner(new StoredItem(item, signedLength < 0)))) {
                     return false;
                 }
             }

@@ -140,10 +140,15 @@ public final class SalvageDirectory implements SalvageStore {
 
         @Override
         public void appendItems(List<SalvagedItem> items) {
-            long byteCount =
-                    items.stream().mapToLong(SalvagedItem::getSizeBytes).sum();
+            // One instance for each file would retain a winner for each partition.
+            var winners = new PendingSalvageFile.WinnerDeduplicator();
+            var storedItems = items.stream().map(winners::omitRepeatedWinner).toList();
+            long byteCount = storedItems.stream()
+                    .mapToLong(stored -> stored.item().getSizeBytes())
+                    .sum();
             queuedBytes.addAndGet(byteCount);
-            addStep(() -> pendingFile.appendMember(items.stream().flatMap(PendingSalvageFile::encodeItem)));
+            addStep(() ->
+                    pendingFile.appendMember(storedItems.stream().flatMap(PendingSalvageFile.StoredItem::encodeItem)));
             addStep(() -> appendJsonLines(items));
             lastStep = lastStep.whenComplete((_, _) -> queuedBytes.addAndGet(-byteCount));
         }

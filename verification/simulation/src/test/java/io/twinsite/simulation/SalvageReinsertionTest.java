@@ -72,6 +72,35 @@ class SalvageReinsertionTest {
                         conflict -> assertThat(describeConflict(conflict)).contains("RECOVERY", "increment"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sharesWinnerOfConsecutiveRecords(boolean isFlushStalled) {
+        putBody(EAST, keys.get(1), "1");
+        stopStaleNode();
+        currentNodes.forEach(node -> node.getProcess().getEngineEnvironment().setFlushStalled(isFlushStalled));
+        Runnable healLink = scenario.cutLink();
+        IntStream.range(0, 3).forEach(index -> putBody(WEST, keys.get(0), "loser" + index));
+        putBody(EAST, keys.get(0), "winner");
+        healLink.run();
+        scenario.waitUntil(() -> listConflicts().size() == 3);
+
+        recoverOnStaleNode();
+        reinsertSalvagedItems();
+
+        List<ConflictRecord> salvaged = currentNodes.getFirst().getSalvage().listFiles().getFirst().stream()
+                .filter(SalvagedItem.Conflict.class::isInstance)
+                .map(item -> ((SalvagedItem.Conflict) item).conflict())
+                .toList();
+        // A listing returns one instance for each stored copy.
+        for (List<ConflictRecord> conflicts : List.of(salvaged, listConflicts())) {
+            assertThat(conflicts).hasSize(3).allSatisfy(conflict -> {
+                assertThat(describeConflict(conflict)).endsWith("< winner");
+                assertThat(conflict.winnerContent())
+                        .isSameAs(conflicts.getFirst().winnerContent());
+            });
+        }
+    }
+
     @Test
     void resolvesUnshippedWritesByVersion() {
         keys.subList(0, 4).forEach(key -> putBody(EAST, key, "shipped"));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record ConflictDecoder(AppliedState state) {
     static final int MAX_READ_BYTES = 1 << 20;
 
-    private static final int MAX_DECODED_BYTES = 4 << 20;
+    static final int MAX_DECODED_BYTES = 4 << 20;
 
     /** Decodes a prefix of {@code records}: at least one, and fewer than all only if they are large. */
     List<ConflictRecord> decodeRecords(List<StoredConflict> records) {

@@ -1,12 +1,14 @@
 package io.twinsite.partition.conflict;
 
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a discarded replica's conflict table into salvaged items. */
@@ -20,10 +22,23 @@ public final class ConflictSalvage {
         var records =
                 rows.stream().map(row -> StoredConflict.decode(row.value())).toList();
         var items = new ArrayList<SalvagedItem>();
-        for (ConflictRecord conflict : decoder.decodeRecords(records)) {
-            long winnerId = records.get(items.size()).references().winnerId();
-            byte[] winnerRow = unappliedWinners.apply(WinnerRows.encodeContentKey(winnerId));
-            var winner = winnerRow == null ? conflict.winnerContent() : decoder.decodeWinner(winnerRow);
+        var recordsWithoutRepeatedWinners = IntStream.range(0, records.size())
+                .mapToObj(index -> sharesPreviousWinner(records, index)
+                        ? new StoredConflict(records.get(index).conflict(), ConflictReferences.NONE)
+                        : records.get(index))
+                .toList();
+        WinnerContent winner = WinnerContent.NOT_RECORDED;
+        long winnerBytes = 0;
+        for (ConflictRecord conflict : decoder.decodeRecords(recordsWithoutRepeatedWinners)) {
+            if (!sharesPreviousWinner(records, items.size())) {
+                if (winnerBytes >= ConflictDecoder.MAX_DECODED_BYTES) {
+                    break;
+                }
+                long winnerId = records.get(items.size()).references().winnerId();
+                byte[] winnerRow = unappliedWinners.apply(WinnerRows.encodeContentKey(winnerId));
+                winner = winnerRow == null ? conflict.winnerContent() : decoder.decodeWinner(winnerRow);
+                winnerBytes += winner.content().getSizeBytes();
+            }
             // The other site keeps a pending body only for the history that requested it.
             var bodyState = conflict.bodyState() == ConflictRecord.BodyState.PENDING
                     ? ConflictRecord.BodyState.DISCARDED
@@ -31,5 +46,12 @@ public final class ConflictSalvage {
             items.add(new SalvagedItem.Conflict(conflict.withContents(bodyState, conflict.loserContent(), winner)));
         }
         return items;
+    }
+
+    private static boolean sharesPreviousWinner(List<StoredConflict> records, int index) {
+        ConflictReferences references = records.get(index).references();
+        return index > 0
+                && references.hasWinnerId()
+                && references.winnerId() == records.get(index - 1).references().winnerId();
     }
 }

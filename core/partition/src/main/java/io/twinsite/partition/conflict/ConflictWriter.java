@@ -70,19 +70,12 @@ public final class ConflictWriter {
             // With its old time, the purge after an earlier export would remove a record that the export lacks.
             insertRecord(
                     conflict.withDetectedMillis(state.getContext().getWallMillis()),
-                    sequence -> storeWinner(conflict.winnerContent(), sequence));
+                    sequence -> winners.addReference(
+                            conflict.key(), conflict.winnerVersion(), sequence, conflict::winnerContent));
         } else if (conflict.bodyState() == ConflictRecord.BodyState.PRESENT
                 && StoredConflict.decode(value).conflict().bodyState() == ConflictRecord.BodyState.DISCARDED) {
             completeRecord(conflict.key(), conflict.loserVersion(), conflict.loserContent());
         }
-    }
-
-    private WinnerStore.Reference storeWinner(WinnerContent winner, long sequence) {
-        if (winner.state() != WinnerContent.State.PRESENT) {
-            return new WinnerStore.Reference(winner.state(), ConflictReferences.NO_WINNER_ID);
-        }
-        winners.putContent(WinnerRows.encodeContentKey(sequence), winner);
-        return new WinnerStore.Reference(winner.state(), sequence);
     }
 
     private void insertRecord(ConflictRecord conflict, LongFunction<WinnerStore.Reference> winnerWriter) {

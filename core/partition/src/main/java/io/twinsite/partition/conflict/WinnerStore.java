@@ -15,6 +15,7 @@ import io.twinsite.storage.TableRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,13 +100,18 @@ public final class WinnerStore {
 
     /** Stores or shares the content of {@code version} for the record with {@code sequence}. */
     Reference addReference(Key key, Version version, long sequence) {
+        return addReference(key, version, sequence, () -> readWinner(key, version));
+    }
+
+    /** Calls {@code winnerReader} only if no copy of {@code version} is cached. */
+    Reference addReference(Key key, Version version, long sequence, Supplier<WinnerContent> winnerReader) {
         Copy copy = findCopy(key, version);
         if (copy != null) {
             putCount(copy.winnerId(), copy.referenceCount() + 1);
             cacheCopy(key, new Copy(version, copy.winnerId(), copy.referenceCount() + 1, copy.isLarge()));
             return new Reference(WinnerContent.State.PRESENT, copy.winnerId());
         }
-        WinnerContent winner = readWinner(key, version);
+        WinnerContent winner = winnerReader.get();
         if (winner.state() != WinnerContent.State.PRESENT) {
             return new Reference(winner.state(), ConflictReferences.NO_WINNER_ID);
         }
