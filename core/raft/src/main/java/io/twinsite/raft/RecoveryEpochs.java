@@ -35,7 +35,7 @@ public final class RecoveryEpochs {
      * result exceed those. Only the detection of forks relies on that.
      */
     static long createTermAfterRestart(long currentTerm, long wallSeconds) {
-        long electionCount = Math.clamp(wallSeconds - ELECTION_COUNT_ORIGIN_SECONDS, 0, MAX_RESTART_ELECTION_COUNT);
+        long electionCount = computeWallElectionCount(wallSeconds);
         return Math.max(currentTerm + 1, (getEpoch(currentTerm) << ELECTION_COUNTER_BITS) + electionCount);
     }
 
@@ -69,6 +69,13 @@ public final class RecoveryEpochs {
     static long createFirstTerm(long currentTerm, long wallSeconds, int residue) {
         long minEpoch = Math.max(getEpoch(currentTerm) + 1, wallSeconds);
         long epoch = minEpoch + Math.floorMod(residue - minEpoch, RESIDUE_COUNT);
-        return (epoch << ELECTION_COUNTER_BITS) + getElectionCount(currentTerm) + ELECTION_COUNT_GAP;
+        long electionCount = getElectionCount(currentTerm);
+        // While the election count is ahead of the wall time, createTermAfterRestart skips no terms.
+        long gap = Math.clamp(computeWallElectionCount(wallSeconds) - electionCount, 1, ELECTION_COUNT_GAP);
+        return (epoch << ELECTION_COUNTER_BITS) + electionCount + gap;
+    }
+
+    private static long computeWallElectionCount(long wallSeconds) {
+        return Math.clamp(wallSeconds - ELECTION_COUNT_ORIGIN_SECONDS, 0, MAX_RESTART_ELECTION_COUNT);
     }
 }

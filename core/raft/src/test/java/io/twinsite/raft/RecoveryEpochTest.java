@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RecoveryEpochTest {
     private static final int GROUP = 0;
+    private static final long WALL_SECONDS = 1_800_000_000;
 
     @Test
     void givesReplacedReplicaAndItsReplacementDistinctEpochs() {
@@ -18,6 +19,25 @@ class RecoveryEpochTest {
     @ExpectedFailure(messagePattern = "recovery epoch")
     void givesReplacementWithCongruentNodeNumberDistinctEpoch() {
         assertDistinctEpochs(19);
+    }
+
+    @Test
+    void restartsAfterForcedRecoveryGetDistinctTerms() {
+        long restartTerm = RecoveryEpochs.createTermAfterRestart(1, WALL_SECONDS - 10);
+
+        assertLaterRestartHasHigherTerm(RecoveryEpochs.createFirstTerm(restartTerm, WALL_SECONDS, 1));
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "term of the later restart")
+    void restartsAfterElectionWithClockAheadGetDistinctTerms() {
+        assertLaterRestartHasHigherTerm(RecoveryEpochs.createTermAfterRestart(1, WALL_SECONDS + 86_400));
+    }
+
+    private static void assertLaterRestartHasHigherTerm(long copiedTerm) {
+        assertThat(RecoveryEpochs.createTermAfterRestart(copiedTerm, WALL_SECONDS + 20))
+                .as("term of the later restart")
+                .isGreaterThan(RecoveryEpochs.createTermAfterRestart(copiedTerm, WALL_SECONDS + 10));
     }
 
     private static void assertDistinctEpochs(int replacementId) {
