@@ -19,9 +19,11 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.partition.salvage.WriteOrder;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,6 +165,65 @@ class SalvageReinsertionTest {
         assertThat(listConflicts()).isEmpty();
     }
 
+    @Test
+    @ExpectedFailure(messagePattern = "RECOVERY: retained < newer")
+    void recordsNoRetainedWriteAfterElectionDuringLinkOutage() {
+        putBody(EAST, keys.get(0), "shipped");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        Runnable healLink = scenario.cutLink();
+        SimulatedNode formerLeader = waitForLeader().node();
+        formerLeader.cutPower();
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+        formerLeader.startProcess();
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+        putBody(EAST, keys.get(0), "retained");
+        stopStaleNode();
+        recoverOnStaleNode();
+        putBody(EAST, keys.get(0), "newer");
+        healLink.run();
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "shipped.*forked")
+    void appliesWriteOfForkedDiskThatReturnsAfterRebuild() {
+        putBody(EAST, keys.get(0), "shipped");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        Runnable healLink = scenario.cutLink();
+        List<SimulatedNode> nodes = cluster.getNodes(EAST);
+        List<NodeDisks> oldDisks = nodes.stream().map(this::copyDisks).toList();
+        putBody(EAST, keys.get(0), "forked");
+        putBody(EAST, keys.get(1), "forked");
+        cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        NodeDisks forkedDisks = copyDisks(staleNode);
+        nodes.forEach(node -> node.replaceDisks(oldDisks.get(nodes.indexOf(node))));
+        nodes.forEach(SimulatedNode::startProcess);
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        keys.subList(2, 6).forEach(key -> putBody(EAST, key, "current"));
+        Replica leader = waitForLeader();
+        leader.process()
+                .deliverInput(
+                        group.partition(),
+                        _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+        cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        staleNode.replaceDisks(forkedDisks);
+
+        reinsertSalvagedItems(List.of(staleNode));
+
+        assertBody(keys.get(0), "forked");
+    }
+
+    private NodeDisks copyDisks(SimulatedNode node) {
+        return node.getDisks().copyDurableState(cluster.getScheduler().getRandom());
+    }
+
     private void stopStaleNode() {
         cluster.getScheduler().runFor(Duration.ofSeconds(1));
         staleNode.cutPower();
@@ -189,7 +250,11 @@ class SalvageReinsertionTest {
     }
 
     private void reinsertSalvagedItems() {
-        for (SimulatedNode node : currentNodes) {
+        reinsertSalvagedItems(currentNodes);
+    }
+
+    private void reinsertSalvagedItems(List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
             node.startProcess();
             scenario.waitUntil(() -> !node.getSalvage().listFiles().isEmpty());
             List<SalvagedItem> file = node.getSalvage().listFiles().getFirst();
