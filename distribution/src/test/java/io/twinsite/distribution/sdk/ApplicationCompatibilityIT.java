@@ -10,6 +10,7 @@ import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.TimeoutException;
 import com.couchbase.client.java.Cluster;
 import com.couchbase.client.java.Collection;
+import com.couchbase.client.java.kv.RemoveOptions;
 import com.couchbase.client.java.manager.bucket.BucketSettings;
 import com.couchbase.client.java.manager.user.Group;
 import com.couchbase.client.java.manager.user.User;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.function.Executable;
+import org.springframework.dao.DataRetrievalFailureException;
 import org.springframework.dao.OptimisticLockingFailureException;
 import org.springframework.data.annotation.Id;
 import org.springframework.data.annotation.Version;
@@ -69,13 +71,8 @@ class ApplicationCompatibilityIT {
 
     @Test
     void savesLockedEntityWithSpringData() {
-        var converter = new MappingCouchbaseConverter();
-        converter.afterPropertiesSet();
-        var template = new CouchbaseTemplate(
-                new SimpleCouchbaseClientFactory(connection, ClusterFile.BUCKET, null), converter);
-        var pallet = new Pallet();
-        pallet.id = key;
-        template.save(pallet);
+        var template = createTemplate();
+        var pallet = savePallet(template);
 
         Pallet locked = template.findById(Pallet.class).withLock(LOCK_DURATION).one(key);
         pallet.version = locked.version;
@@ -83,8 +80,22 @@ class ApplicationCompatibilityIT {
         template.save(locked);
 
         assertThat(template.findById(Pallet.class).one(key).dock).isEqualTo(7);
-        assertThat(east.get(key).cas()).isNotEqualTo(KvFrame.LOCKED_CAS);
+        assertThat(east.exists(key).cas()).isNotEqualTo(KvFrame.LOCKED_CAS);
         assertThrows(OptimisticLockingFailureException.class, () -> template.save(pallet));
+    }
+
+    @Test
+    void springDataSavesNoEntityThatItReadUnderAnotherLock() {
+        var template = createTemplate();
+        savePallet(template);
+        long token = east.getAndLock(key, LOCK_DURATION).cas();
+        Pallet stale = template.findById(Pallet.class).one(key);
+
+        assertThrows(OptimisticLockingFailureException.class, () -> template.save(stale));
+        east.remove(key, RemoveOptions.removeOptions().cas(token));
+
+        assertThrows(DataRetrievalFailureException.class, () -> template.save(stale));
+        assertThat(east.exists(key).exists()).isFalse();
     }
 
     @Test
@@ -149,5 +160,18 @@ class ApplicationCompatibilityIT {
         assertThat(calls)
                 .allSatisfy(call -> assertThat(assertThrows(CouchbaseException.class, call))
                         .isNotInstanceOf(TimeoutException.class));
+    }
+
+    private CouchbaseTemplate createTemplate() {
+        var converter = new MappingCouchbaseConverter();
+        converter.afterPropertiesSet();
+        return new CouchbaseTemplate(new SimpleCouchbaseClientFactory(connection, ClusterFile.BUCKET, null), converter);
+    }
+
+    private Pallet savePallet(CouchbaseTemplate template) {
+        var pallet = new Pallet();
+        pallet.id = key;
+        template.save(pallet);
+        return pallet;
     }
 }

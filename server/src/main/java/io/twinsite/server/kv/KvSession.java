@@ -41,6 +41,7 @@ final class KvSession {
     private @Nullable ScramServer scramExchange;
     private @Nullable Principal principal;
     private boolean bucketSelected;
+    private boolean isJavaSdk;
 
     KvSession(Authenticator authenticator, boolean tls) {
         this.authenticator = authenticator;
@@ -50,7 +51,10 @@ final class KvSession {
     KvFrame answerCommand(KvFrame request, ReplyFactory reply) {
         return switch (request.opcode()) {
             case KvOpcode.NOOP -> reply.createResponse(KvStatus.SUCCESS);
-            case KvOpcode.HELLO -> reply.createResponse(KvStatus.SUCCESS, negotiateFeatures(request.value()));
+            case KvOpcode.HELLO -> {
+                isJavaSdk = SpringDataCas.isJavaSdk(request.key());
+                yield reply.createResponse(KvStatus.SUCCESS, negotiateFeatures(request.value()));
+            }
             case KvOpcode.GET_ERROR_MAP -> reply.createJsonResponse(KvStatus.SUCCESS, ErrorMap.JSON);
             case KvOpcode.SASL_LIST_MECHANISMS ->
                 reply.createResponse(KvStatus.SUCCESS, listMechanisms().getBytes(UTF_8));
@@ -69,6 +73,10 @@ final class KvSession {
 
     boolean hasFeature(int feature) {
         return features.get(feature);
+    }
+
+    boolean isJavaSdk() {
+        return isJavaSdk;
     }
 
     boolean isAuthenticated() {

@@ -105,7 +105,7 @@ final class RequestDecoder {
         if (conditionWithoutCas.kind() == Condition.Kind.ABSENT) {
             throw new MalformedDataException("an insert must have no CAS: cas=" + Long.toUnsignedString(frame.cas()));
         }
-        return Condition.ofCas(frame.cas());
+        return Condition.ofCas(SpringDataCas.decodeCas(frame.cas()));
     }
 
     private static Request decodePut(KvFrame frame, Key key, Condition conditionWithoutCas) {

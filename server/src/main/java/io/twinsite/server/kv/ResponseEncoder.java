@@ -36,7 +36,8 @@ record ResponseEncoder(
         boolean includeVector,
         boolean includeToken,
         boolean hasZeroToken,
-        boolean hasExtendedErrors) {
+        boolean hasExtendedErrors,
+        boolean isJavaSdk) {
     private static final int METADATA_EXTRAS_BYTES = 21;
     private static final int NO_EXPIRY = 0;
     private static final int VECTOR_BYTES = 2 * Long.BYTES;
@@ -52,7 +53,8 @@ record ResponseEncoder(
                 session.hasFeature(KvFeature.VERSION_VECTORS),
                 includeToken,
                 hasZeroToken,
-                session.hasFeature(KvFeature.EXTENDED_ERRORS));
+                session.hasFeature(KvFeature.EXTENDED_ERRORS),
+                session.isJavaSdk());
     }
 
     KvFrame encodeResponse(Response response) {
@@ -130,7 +132,7 @@ record ResponseEncoder(
             return reply.createResponse(
                     KvStatus.NOT_FOUND, includeVector ? found.getVisibleCas() : 0, extras, NO_BYTES);
         }
-        return encodeDocument(document, found.getVisibleCas());
+        return encodeDocument(document, isJavaSdk ? SpringDataCas.selectVisibleCas(found) : found.getVisibleCas());
     }
 
     private KvFrame encodeDocument(Document document, long cas) {

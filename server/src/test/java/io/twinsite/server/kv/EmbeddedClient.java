@@ -35,6 +35,8 @@ final class EmbeddedClient {
 
     final EmbeddedChannel channel;
 
+    String helloKey = "test";
+
     private int nextOpaque = 1;
 
     EmbeddedClient(KvBackend backend, BufferBudget budget) {
@@ -57,7 +59,7 @@ final class EmbeddedClient {
         for (int feature : extraFeatures) {
             features.putShort((short) feature);
         }
-        callServer(KvOpcode.HELLO, "test", features.array());
+        callServer(KvOpcode.HELLO, helloKey, features.array());
         var scram = new ScramClient(role.getName(), CREDENTIALS.getUser(role).password());
         KvFrame challenge = callServer(KvOpcode.SASL_AUTH, ScramKeys.MECHANISM, scram.createFirstMessage());
         callServer(KvOpcode.SASL_STEP, ScramKeys.MECHANISM, scram.createFinalMessage(challenge.value()));
