@@ -17,6 +17,7 @@ import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,7 @@ class ChangeFeedIT {
                 () -> client.streamLines(
                         ApiRequest.get(ApiPaths.CHANGES)
                                 .setParameter("follow", true)
+                                .setParameter("kinds", "put")
                                 .setParameter("cursor", "now"),
                         lineWithoutCursors::complete),
                 Thread::startVirtualThread);
@@ -68,13 +70,22 @@ class ChangeFeedIT {
             return lineWithoutCursors.isDone();
         });
 
+        var startLine = new CompletableFuture<String>();
+        var defaultRequest =
+                ApiRequest.get(ApiPaths.CHANGES).setParameter("follow", true).setParameter("cursor", "now");
+        var followingWithStartLines = CompletableFuture.supplyAsync(
+                () -> client.streamLines(defaultRequest, startLine::complete), Thread::startVirtualThread);
+        assertThat(startLine).succeedsWithin(Conditions.TIMEOUT);
+
         client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS)
                 .setJsonBody(new NodeFaults(0, 0, List.of("east-2", "east-3"), false)));
         try (var siteClient = ApiClient.forSite(CLUSTER.getClusterFile(), "east")) {
-            assertThat(following)
-                    .failsWithin(Conditions.TIMEOUT)
-                    .withThrowableOfType(ExecutionException.class)
-                    .withMessageContaining("truncated");
+            for (var response : List.of(following, followingWithStartLines)) {
+                assertThat(response)
+                        .failsWithin(Conditions.TIMEOUT)
+                        .withThrowableOfType(ExecutionException.class)
+                        .withMessageContaining("truncated");
+            }
             assertThat(fetchLines(siteClient, ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class))
                     .isNotEmpty();
             assertThat(followingFromNow)
@@ -87,13 +98,25 @@ class ChangeFeedIT {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "cursors to resume from")
     void givesClientFromNowItsCursorsByDefault() {
         var request = ApiRequest.get(ApiPaths.CHANGES).setParameter("cursor", "now");
 
         assertThat(fetchLines(client, request, ChangeJson.class))
                 .as("cursors to resume from")
                 .hasSizeGreaterThanOrEqualTo(16);
+    }
+
+    @Test
+    void deliversWriteBetweenTwoRequestsFromNow() {
+        assertThat(readWriteBetweenRequests(ApiRequest.get(ApiPaths.CHANGES))).containsExactly("between");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "keys without start lines")
+    void deliversWriteBetweenTwoRequestsFromNowIfKindsOmitsStart() {
+        assertThat(readWriteBetweenRequests(ApiRequest.get(ApiPaths.CHANGES).setParameter("kinds", "put")))
+                .as("keys without start lines")
+                .containsExactly("between");
     }
 
     @Test
@@ -139,6 +162,17 @@ class ChangeFeedIT {
     @CsvSource({"partitions,16", "partitions,3-1", "kinds,update", "cursor,latest", "cursor,1.x", "follow,maybe"})
     void refusesInvalidParameter(String name, String value) {
         assertProblem(client, ApiRequest.get(ApiPaths.CHANGES).setParameter(name, value), ProblemCode.INVALID_REQUEST);
+    }
+
+    /** Returns the keys that a client gets if it resumes with each partition's last cursor and {@code now}. */
+    private List<String> readWriteBetweenRequests(ApiRequest request) {
+        var cursorList = new StringJoiner(",").add("now");
+        fetchLines(client, request.setParameter("cursor", "now"), ChangeJson.class)
+                .forEach(line -> cursorList.add(line.cursor()));
+        CLUSTER.putDocument("east", "between", "{}");
+        return fetchLines(client, request.setParameter("cursor", cursorList.toString()), ChangeJson.class).stream()
+                .map(ChangeJson::key)
+                .toList();
     }
 
     private List<ChangeJson> readChanges(String kinds) {

@@ -43,40 +43,34 @@ final class ChangeEncoder {
 
     /** Writes the line that names a document whose metadata is lost. */
     void writeLoss(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key) {
-        try {
-            startObject(generator, partition, cursor, key);
-            generator.writeFieldName(KIND);
-            generator.writeString("lost");
-            generator.writeEndObject();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        writeLineWithoutVersion(generator, partition, cursor, key, "lost");
     }
 
     /** Writes the line with the cursor of a partition that starts at its end. */
     void writeStart(JsonGenerator generator, int partition, ChangeCursor cursor) {
+        writeLineWithoutVersion(generator, partition, cursor, null, "start");
+    }
+
+    private void writeLineWithoutVersion(
+            JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key, String kind) {
         try {
-            startObject(generator, partition, cursor);
+            startObject(generator, partition, cursor, key);
             generator.writeFieldName(KIND);
-            generator.writeString("start");
+            generator.writeString(kind);
             generator.writeEndObject();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
-    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor) throws IOException {
+    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key)
+            throws IOException {
         generator.writeStartObject();
         generator.writeFieldName(PARTITION);
         generator.writeNumber(partition);
         generator.writeFieldName(CURSOR);
         FeedRequest.appendCursor(text, partition, cursor);
         flushText(generator);
-    }
-
-    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key)
-            throws IOException {
-        startObject(generator, partition, cursor);
         generator.writeFieldName(KEY);
         if (key == null) {
             generator.writeNull();

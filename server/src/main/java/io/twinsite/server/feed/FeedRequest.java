@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a change feed request.
  *
  * @param partitions null for the partitions that this node leads
- * @param includesStartLines whether {@code kinds} lists {@code start}
+ * @param includesStartLines whether {@code kinds} is absent or lists {@code start}
  * @param startsNow whether a partition without a cursor starts at its end instead of its beginning
  * @param heartbeat the interval between empty lines; zero for none
  */
@@ -47,8 +47,8 @@ record FeedRequest(
                 parameters.findValue("kinds", FeedRequest::parseKinds).orElse(Set.of(Change.Kind.values())),
                 parameters
                         .findValue("kinds", FeedRequest::splitList)
-                        .orElse(List.of())
-                        .contains(START_KIND),
+                        .map(kinds -> kinds.contains(START_KIND))
+                        .orElse(true),
                 parseCursors(cursors, partitionCount),
                 cursors.contains(NOW),
                 parameters.getFlag("follow"),
