@@ -10,7 +10,7 @@ merge has ended. A record is inserted unless its ID exists. A write lands under 
 and is otherwise logged, unless the history holds it or its successor.
 
 An independent test of this fix found that the merge's retained timestamp cannot tell which writes the history holds: a second
-recovery raises it, and a queue lowers it. Each replaced stream therefore keeps its own, and a salvaged write names its stream.
+recovery raises it, and a queue lowers it. The [lineage](salvage-fork-point.md) tells it instead.
 
 Ranking the histories was not needed: either may win.
 
@@ -20,6 +20,5 @@ Costs and limits:
 - Reinsertion needs cluster version 3 and the link.
 - A queued edit or conditional write is logged as its request. Evaluating it could apply it twice.
 - A write that landed and was replaced can get a record when a second disk returns, and a purged record can return.
-- A damaged table is saved only up to the damage.
 
 Test: `SalvageReinsertionTest`.

@@ -32,6 +32,7 @@ import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.MutationResolver;
 import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.replication.TombstonePurger;
+import io.twinsite.partition.salvage.LineageRecorder;
 import io.twinsite.partition.salvage.SalvageReinserter;
 import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
@@ -42,6 +43,7 @@ import io.twinsite.storage.DamagedDocumentException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles what a partition needs during one leadership, and dispatches its requests. */
@@ -81,7 +83,9 @@ final class PartitionLeader {
         this.state = state;
         context = state.getContext();
         replies = new Replies(state);
-        clock = new PartitionClock(state, new ClockHistory(state)::recordReturn);
+        var lineage = new LineageRecorder(state);
+        LongConsumer returnRecorder = new ClockHistory(state)::recordReturn;
+        clock = new PartitionClock(state, returnRecorder.andThen(lineage::startBranch));
         merge = new MergeState(state);
         var documents = new DocumentWriter(state, merge::mayHaveLostCasValues);
         var conflicts = new ConflictWriter(state);
@@ -123,6 +127,7 @@ final class PartitionLeader {
                 state,
                 replies,
                 identity,
+                lineage,
                 locks,
                 conflicts,
                 new SalvagedWriteResolver(state, documents, clock, conflicts));

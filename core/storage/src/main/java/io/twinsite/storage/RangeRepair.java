@@ -16,6 +16,10 @@ public interface RangeRepair {
     /** Lists the ranges of the tables and the backlog that are known to need a copy. */
     List<KeyRange> listLostRanges();
 
+    /** Lists one table's unreadable ranges in key order, or returns null while the store searches for damage. */
+    @Nullable
+    List<KeyRange> findLostTableRanges(int tableId);
+
     /**
      * Returns the ranges that need a copy, after rewriting those whose content this replica knows. Returns null while
      * that, a flush of a copy or the store's search for damage is in progress. Requires a resumable state.

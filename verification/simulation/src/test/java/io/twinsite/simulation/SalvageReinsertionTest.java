@@ -23,7 +23,6 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,7 +165,6 @@ class SalvageReinsertionTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "RECOVERY: retained < newer")
     void recordsNoRetainedWriteAfterElectionDuringLinkOutage() {
         putBody(EAST, keys.get(0), "shipped");
         cluster.getScheduler().runFor(Duration.ofSeconds(2));
@@ -189,16 +187,18 @@ class SalvageReinsertionTest {
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedFailure(messagePattern = "shipped.*forked")
-    void appliesWriteOfForkedDiskThatReturnsAfterRebuild() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesWritesOfForkedDisk(boolean isSiteRebuilt) {
         putBody(EAST, keys.get(0), "shipped");
         cluster.getScheduler().runFor(Duration.ofSeconds(2));
         Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(2), "retained");
         List<SimulatedNode> nodes = cluster.getNodes(EAST);
         List<NodeDisks> oldDisks = nodes.stream().map(this::copyDisks).toList();
         putBody(EAST, keys.get(0), "forked");
         putBody(EAST, keys.get(1), "forked");
+        putBody(EAST, keys.get(3), "forked");
         cluster.getScheduler().runFor(Duration.ofSeconds(15));
         NodeDisks forkedDisks = copyDisks(staleNode);
         nodes.forEach(node -> node.replaceDisks(oldDisks.get(nodes.indexOf(node))));
@@ -207,17 +207,23 @@ class SalvageReinsertionTest {
         healLink.run();
         cluster.getScheduler().runFor(Duration.ofSeconds(15));
         keys.subList(2, 6).forEach(key -> putBody(EAST, key, "current"));
-        Replica leader = waitForLeader();
-        leader.process()
-                .deliverInput(
-                        group.partition(),
-                        _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+        if (isSiteRebuilt) {
+            Replica leader = waitForLeader();
+            leader.process()
+                    .deliverInput(
+                            group.partition(),
+                            _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+        }
         cluster.getScheduler().runFor(Duration.ofSeconds(15));
         staleNode.replaceDisks(forkedDisks);
 
         reinsertSalvagedItems(List.of(staleNode));
 
         assertBody(keys.get(0), "forked");
+        assertBody(keys.get(1), "forked");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .containsExactly("RECOVERY: forked < current");
     }
 
     private NodeDisks copyDisks(SimulatedNode node) {

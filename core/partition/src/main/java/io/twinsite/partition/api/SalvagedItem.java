@@ -20,7 +20,11 @@ public sealed interface SalvagedItem {
         int code = reader.readByte();
         return switch (code) {
             case Write.CODE ->
-                new Write(Mutation.readFrom(reader), reader.readLong(), reader.readBoolean(), reader.readLong());
+                new Write(
+                        Mutation.readFrom(reader),
+                        reader.readLong(),
+                        reader.readBoolean(),
+                        Lineage.decode(reader.readBytes()));
             case Conflict.CODE -> new Conflict(ConflictRecord.readFrom(reader));
             default -> throw new MalformedDataException("unknown salvaged item: code=" + code);
         };
@@ -32,9 +36,9 @@ public sealed interface SalvagedItem {
      *
      * @param seenTimestamp the write replaces versions up to this timestamp without a conflict
      * @param hasSuccessor whether a later write of the same replica replaces this one
-     * @param streamId the replica's outbound stream, which identifies the recovery that separated it from the partition
+     * @param lineage the replica's latest branches, at the time of the write or later
      */
-    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, long streamId) implements SalvagedItem {
+    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, Lineage lineage) implements SalvagedItem {
         private static final int CODE = 1;
 
         @Override
@@ -54,7 +58,7 @@ public sealed interface SalvagedItem {
             mutation.writeTo(writer);
             writer.writeLong(seenTimestamp);
             writer.writeBoolean(hasSuccessor);
-            writer.writeLong(streamId);
+            writer.writeBytes(lineage.encode());
             return writer.toByteArray();
         }
     }

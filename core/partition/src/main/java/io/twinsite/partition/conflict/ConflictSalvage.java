@@ -4,6 +4,7 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.state.AppliedState;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +19,26 @@ public final class ConflictSalvage {
     /** Decodes a non-empty prefix of {@code rows}. {@code unappliedWinners} finds winner rows that are only in the log. */
     public static List<SalvagedItem> decodeRows(
             AppliedState state, List<TableRecord> rows, Function<byte[], byte @Nullable []> unappliedWinners) {
-        var decoder = new ConflictDecoder(state);
         var records =
                 rows.stream().map(row -> StoredConflict.decode(row.value())).toList();
+        try {
+            return decodeRecords(state, records, unappliedWinners);
+        } catch (CorruptionException damage) {
+            if (records.size() > 1) {
+                throw damage;
+            }
+            // The damage may be confined to the winner's row.
+            var conflict = records.getFirst().conflict();
+            var recordWithoutWinner = new StoredConflict(
+                    conflict.withContents(conflict.bodyState(), conflict.loserContent(), WinnerContent.UNAVAILABLE),
+                    ConflictReferences.NONE);
+            return decodeRecords(state, List.of(recordWithoutWinner), _ -> null);
+        }
+    }
+
+    private static List<SalvagedItem> decodeRecords(
+            AppliedState state, List<StoredConflict> records, Function<byte[], byte @Nullable []> unappliedWinners) {
+        var decoder = new ConflictDecoder(state);
         var items = new ArrayList<SalvagedItem>();
         var recordsWithoutRepeatedWinners = IntStream.range(0, records.size())
                 .mapToObj(index -> sharesPreviousWinner(records, index)

@@ -7,8 +7,7 @@ import io.twinsite.partition.state.Table;
 import java.nio.ByteBuffer;
 
 /**
- * Stores the final checkpoint of each inbound stream that the other site has replaced, and how much this side retained
- * of each replaced outbound stream.
+ * Stores the final checkpoint of each inbound stream that the other site has replaced.
  *
  * <p>Adopting the stream of an older copy lowers the checkpoint. If the other site then returns to a newer copy, its
  * log is trimmed beyond that checkpoint although this side has lost nothing.
@@ -44,27 +43,6 @@ public final class ReplacedStreams {
     /** Returns whether this side is known to have missed mutations of {@code streamId} up to {@code sequence}. */
     public boolean hasMissedSequence(long streamId, long sequence) {
         return !hasReceivedSequence(streamId, sequence) && hasReceivedSequence(streamId, 0);
-    }
-
-    /** Stores that this history has every write that arrived up to {@code timestamp} under the present outbound stream. */
-    void recordRetainedTimestamp(long timestamp) {
-        if (timestamp > 0 && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            state.putRecord(
-                    Table.REPLACED_STREAMS,
-                    encodeOutboundKey(state.getValue(HeaderField.OUTBOUND_STREAM_ID)),
-                    encodeLong(timestamp));
-        }
-    }
-
-    /** Returns the retained timestamp of the outbound stream {@code streamId}, or 0 unless this history has replaced it. */
-    public long getRetainedTimestamp(long streamId) {
-        byte[] value = state.getRecord(Table.REPLACED_STREAMS, encodeOutboundKey(streamId));
-        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
-    }
-
-    // The trailing byte distinguishes the key from that of an inbound stream.
-    private static byte[] encodeOutboundKey(long streamId) {
-        return ByteBuffer.allocate(Long.BYTES + 1).putLong(streamId).array();
     }
 
     private static byte[] encodeLong(long value) {

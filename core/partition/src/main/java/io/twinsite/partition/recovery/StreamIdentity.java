@@ -43,11 +43,6 @@ public final class StreamIdentity {
         }
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
-            if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-                state.setValueLazily(
-                        HeaderField.BRANCH_END_CLOCK,
-                        state.getCommitted().getHeader().getValue(HeaderField.HYBRID_CLOCK));
-            }
             // A queued write is applied with its arrival time, so with a queue the previous, lower value stays.
             if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
                     && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
@@ -149,9 +144,6 @@ public final class StreamIdentity {
 
     /** Takes a stream ID above both the present one and {@code knownStreamId}, which fences them at the target. */
     void replaceStream(long knownStreamId, boolean hasStartedEmpty) {
-        new ReplacedStreams(state)
-                .recordRetainedTimestamp(
-                        state.getValue(isTargetVerified() ? HeaderField.HYBRID_CLOCK : HeaderField.BRANCH_END_CLOCK));
         long highestId = Math.max(knownStreamId, state.getValue(HeaderField.OUTBOUND_STREAM_ID));
         long streamId = createIdAfter(highestId) & ~STARTED_EMPTY_FLAG;
         state.setValue(HeaderField.OUTBOUND_STREAM_ID, hasStartedEmpty ? streamId | STARTED_EMPTY_FLAG : streamId);

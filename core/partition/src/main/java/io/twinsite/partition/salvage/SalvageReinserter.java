@@ -9,7 +9,6 @@ import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.MergeState;
-import io.twinsite.partition.recovery.ReplacedStreams;
 import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.CorruptionException;
@@ -23,6 +22,7 @@ public final class SalvageReinserter {
     private final LeaderState state;
     private final Replies replies;
     private final StreamIdentity identity;
+    private final LineageRecorder lineage;
     private final LockManager locks;
     private final ConflictWriter conflicts;
     private final SalvagedWriteResolver resolver;
@@ -34,12 +34,14 @@ public final class SalvageReinserter {
             LeaderState state,
             Replies replies,
             StreamIdentity identity,
+            LineageRecorder lineage,
             LockManager locks,
             ConflictWriter conflicts,
             SalvagedWriteResolver resolver) {
         this.state = state;
         this.replies = replies;
         this.identity = identity;
+        this.lineage = lineage;
         this.locks = locks;
         this.conflicts = conflicts;
         this.resolver = resolver;
@@ -98,7 +100,7 @@ public final class SalvageReinserter {
     private void reinsertItem(SalvagedItem item) {
         switch (item) {
             case SalvagedItem.Write write ->
-                resolver.resolveWrite(write, new ReplacedStreams(state).getRetainedTimestamp(write.streamId()));
+                resolver.resolveWrite(write, lineage.findRetainedTimestamp(write.lineage()));
             case SalvagedItem.Conflict(var conflict) -> {
                 state.raiseValue(
                         HeaderField.REINSERTED_TIMESTAMP,

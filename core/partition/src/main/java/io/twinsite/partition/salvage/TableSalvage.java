@@ -5,8 +5,10 @@ import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.CorruptionException;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.TableRecord;
+import io.twinsite.storage.keyvalue.KeySpace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,11 +22,17 @@ final class TableSalvage {
     private static final int PAGE_ROW_COUNT = 256;
     private static final int PAGE_BYTES = 64 << 10;
 
+    /** Ends the scan of a table whose consecutive read failures no lost range explains. */
+    private static final int MAX_FAILED_SCAN_COUNT = 4;
+
     private final AppliedState state;
     private final Table table;
     private final NavigableMap<byte[], Effect.SetRecord> unappliedRows = new TreeMap<>(Arrays::compareUnsigned);
     private byte[] nextKey = {};
     private int maxRowCount = PAGE_ROW_COUNT;
+    private List<KeyRange> lostRanges = List.of();
+    private boolean isLocatingDamage;
+    private int failedScanCount;
     private boolean areStoredRowsRead;
     private boolean isComplete;
     private long unreadableCount;
@@ -79,19 +87,62 @@ final class TableSalvage {
     }
 
     private List<TableRecord> readStoredRows() {
-        List<TableRecord> page = List.of();
+        if (isLocatingDamage && !tryLocateDamage()) {
+            return List.of();
+        }
+        KeyRange lostRange = findNextLostRange();
+        byte[] toKey = lostRange == null ? null : KeySpace.getSuffix(lostRange.fromKey());
+        List<TableRecord> page;
         try {
-            page = state.getTable(table).scanRecords(nextKey, null, maxRowCount, PAGE_BYTES);
+            page = state.getTable(table).scanRecords(nextKey, toKey, maxRowCount, PAGE_BYTES);
         } catch (CorruptionException _) {
-            unreadableCount++;
+            isLocatingDamage = true;
+            return List.of();
+        }
+        failedScanCount = 0;
+        if (page.isEmpty()) {
+            skipLostRange(lostRange);
+            return List.of();
         }
         var rows = new ArrayList<>(page);
         rows.removeIf(row -> unappliedRows.containsKey(row.key()));
         if (rows.isEmpty()) {
-            areStoredRowsRead = page.isEmpty();
-            nextKey = page.isEmpty() ? new byte[0] : page.getLast().getSuccessorKey();
+            nextKey = page.getLast().getSuccessorKey();
         }
         return rows;
+    }
+
+    /** Returns whether a scan may follow. The store's search for damage also repairs what parity covers. */
+    private boolean tryLocateDamage() {
+        List<KeyRange> ranges = state.getStorage().getRangeRepair().findLostTableRanges(table.getId());
+        if (ranges == null) {
+            return false;
+        }
+        lostRanges = ranges;
+        isLocatingDamage = false;
+        if (++failedScanCount > MAX_FAILED_SCAN_COUNT) {
+            unreadableCount++;
+            skipLostRange(null);
+        }
+        return !areStoredRowsRead;
+    }
+
+    private @Nullable KeyRange findNextLostRange() {
+        byte[] storeKey = new KeySpace(state.getPartition(), table.getId()).createKey(nextKey);
+        return lostRanges.stream()
+                .filter(range -> Arrays.compareUnsigned(range.toKey(), storeKey) > 0)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Continues after {@code range}, or with the unapplied rows if it is null or ends with the table. */
+    private void skipLostRange(@Nullable KeyRange range) {
+        if (range != null) {
+            unreadableCount++;
+        }
+        boolean hasLaterKeys = range != null && KeySpace.getSpaceId(range.toKey()) == table.getId();
+        areStoredRowsRead = !hasLaterKeys;
+        nextKey = range != null && hasLaterKeys ? KeySpace.getSuffix(range.toKey()) : new byte[0];
     }
 
     private List<TableRecord> readUnappliedRows() {

@@ -44,7 +44,7 @@ public final class WriteOrder {
             state.previousTimestamp = timestamp;
         }
         return new SalvagedItem.Write(
-                write.mutation(), seenTimestamp, state.lastTimestamp > timestamp, write.streamId());
+                write.mutation(), seenTimestamp, state.lastTimestamp > timestamp, write.lineage());
     }
 
     private boolean isLocalVersion(Mutation write) {

@@ -1,6 +1,7 @@
 package io.twinsite.partition.salvage;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.partition.conflict.ConflictSalvage;
@@ -30,16 +31,20 @@ public final class WriteSalvage implements Salvage {
     private static final int BATCH_BYTES = 64 << 10;
     private static final int MAX_READS_PER_CALL = 16;
 
+    /** Each saved write carries this many branches. */
+    private static final int MAX_BRANCH_COUNT = 16;
+
     private final AppliedState state;
     private final SalvageStore store;
     private final MutationLog backlog;
     private final long lastBacklogSequence;
-    private final long streamId;
     private final EntryFragments fragments = new EntryFragments();
     private final PendingLoads loads = new PendingLoads();
     private final TableSalvage queues;
     private final TableSalvage conflicts;
     private final TableSalvage winners;
+    private Lineage lineage = Lineage.EMPTY;
+    private boolean isStoredLineageRead;
     private long nextSequence;
     private long shippedSequence;
     private long firstUnreadableSequence = Long.MAX_VALUE;
@@ -51,7 +56,6 @@ public final class WriteSalvage implements Salvage {
     public WriteSalvage(AppliedState state, SalvageStore store) {
         this.state = state;
         this.store = store;
-        this.streamId = state.getHeader().getValue(HeaderField.OUTBOUND_STREAM_ID);
         this.queues = new TableSalvage(state, Table.QUEUES);
         this.conflicts = new TableSalvage(state, Table.CONFLICTS);
         this.winners = new TableSalvage(state, Table.CONFLICT_WINNERS);
@@ -70,6 +74,9 @@ public final class WriteSalvage implements Salvage {
 
     @Override
     public boolean prepareForEntry() {
+        if (!isStoredLineageRead && !tryReadStoredLineage()) {
+            return false;
+        }
         for (int readCount = 0; canRead(readCount); readCount++) {
             nextSequence = Math.max(nextSequence, Math.max(shippedSequence + 1, backlog.getFirstSequence()));
             if (nextSequence > Math.min(lastBacklogSequence, backlog.getLastSequence())) {
@@ -84,6 +91,8 @@ public final class WriteSalvage implements Salvage {
     public void saveEntry(byte @Nullable [] payload) {
         if (payload == null || !fragments.canAssemble(payload)) {
             unreadableCount++;
+            // The entry may have started a branch.
+            lineage = Lineage.EMPTY;
             return;
         }
         byte[] entry = fragments.assembleEntry(payload);
@@ -93,6 +102,7 @@ public final class WriteSalvage implements Salvage {
         }
         List<Effect> effects = EntryCodec.readEffects(entry);
         effects.forEach(this::registerDictionary);
+        effects.forEach(this::updateLineage);
         List.of(queues, conflicts, winners).forEach(table -> effects.forEach(table::applyEffect));
         saveWrites(effects.stream()
                 .filter(Effect.LocalWrite.class::isInstance)
@@ -122,6 +132,34 @@ public final class WriteSalvage implements Salvage {
                     completion.exceptionNow());
         }
         return completion.state() == Future.State.SUCCESS;
+    }
+
+    private boolean tryReadStoredLineage() {
+        try {
+            Lineage storedLineage = loads.tryRead(
+                    state.getContext().getStorage(),
+                    () -> decodeLineage(state.getTable(Table.REPLACED_STREAMS).getRecord(LineageRecorder.RECORD_KEY)));
+            if (storedLineage == null) {
+                return false;
+            }
+            lineage = storedLineage;
+        } catch (CorruptionException _) {
+            // Without a lineage no write counts as retained, which can only add conflict records.
+        }
+        isStoredLineageRead = true;
+        return true;
+    }
+
+    private void updateLineage(Effect effect) {
+        if (effect instanceof Effect.SetRecord record
+                && record.tableId() == Table.REPLACED_STREAMS.getId()
+                && Arrays.equals(record.key(), LineageRecorder.RECORD_KEY)) {
+            lineage = decodeLineage(record.value());
+        }
+    }
+
+    private static Lineage decodeLineage(byte @Nullable [] value) {
+        return Lineage.decode(value).retainLatest(MAX_BRANCH_COUNT);
     }
 
     private void setHasSlot(boolean needsSlot) {
@@ -155,7 +193,7 @@ public final class WriteSalvage implements Salvage {
 
     private SalvagedItem decodeQueueRow(TableRecord row) {
         var write = QueueSalvage.decodeRow(row, state.getContext().getSite());
-        return new SalvagedItem.Write(decodeBody(write), write.version().timestamp(), false, streamId);
+        return new SalvagedItem.Write(decodeBody(write), write.version().timestamp(), false, lineage);
     }
 
     private void saveBacklogBatch() {
@@ -198,7 +236,7 @@ public final class WriteSalvage implements Salvage {
 
     private void saveWrites(List<Mutation> writes) {
         saveItems(writes.stream()
-                .<SalvagedItem>map(write -> new SalvagedItem.Write(decodeBody(write), 0, false, streamId))
+                .<SalvagedItem>map(write -> new SalvagedItem.Write(decodeBody(write), 0, false, lineage))
                 .toList());
     }
 

@@ -155,10 +155,7 @@ public sealed interface HeaderField {
     /** The highest loser among the conflict records from discarded replicas. From cluster version 3. */
     Timestamp REINSERTED_TIMESTAMP = new Timestamp(52);
 
-    /** As {@link #BRANCH_END_TIMESTAMP}, but a queued write counts as retained. From cluster version 3. */
-    Timestamp BRANCH_END_CLOCK = new Timestamp(53);
-
-    int FIELD_COUNT = 54;
+    int FIELD_COUNT = 53;
 
     int index();
 

@@ -12,12 +12,14 @@ import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.keyvalue.KeySpace;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TableSalvageTest {
     private static final List<Key> KEYS = List.of(Key.of("a"), Key.of("b"), Key.of("c"));
@@ -41,17 +43,28 @@ class TableSalvageTest {
         assertThat(salvageConflictKeys()).isEqualTo(KEYS);
     }
 
-    @Test
-    @ExpectedFailure(messagePattern = "salvaged keys of a damaged table")
-    void salvagesIntactRowsOfDamagedTable() {
-        var rows = state.getTable(Table.CONFLICTS).scanRecords(new byte[0], null, KEYS.size(), Integer.MAX_VALUE);
-        east.getKeyValueStore()
-                .damageValue(new KeySpace(0, Table.CONFLICTS.getId())
-                        .createKey(rows.get(1).key()));
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1", "2, 2", "0, 1", "0, 2"})
+    void salvagesIntactRowsOfDamagedTable(int damagedIndex, int otherDamagedIndex) {
+        damageRows(Table.CONFLICTS, IntStream.of(damagedIndex, otherDamagedIndex));
+        var expectedKeys = new ArrayList<>(KEYS);
+        expectedKeys.removeAll(List.of(KEYS.get(damagedIndex), KEYS.get(otherDamagedIndex)));
 
-        assertThat(salvageConflictKeys())
-                .as("salvaged keys of a damaged table")
-                .containsExactly(KEYS.getFirst(), KEYS.getLast());
+        assertThat(salvageConflictKeys()).isEqualTo(expectedKeys);
+    }
+
+    @Test
+    void salvagesRecordsWhoseWinnersAreDamaged() {
+        damageRows(Table.CONFLICT_WINNERS, IntStream.range(0, KEYS.size()));
+
+        assertThat(salvageConflictKeys()).isEqualTo(KEYS);
+    }
+
+    private void damageRows(Table table, IntStream rowIndexes) {
+        var rows = state.getTable(table).scanRecords(new byte[0], null, KEYS.size(), Integer.MAX_VALUE);
+        var space = new KeySpace(0, table.getId());
+        rowIndexes.forEach(index -> east.getKeyValueStore()
+                .damageValue(space.createKey(rows.get(index).key())));
     }
 
     private List<Key> salvageConflictKeys() {

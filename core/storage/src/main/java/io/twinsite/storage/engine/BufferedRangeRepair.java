@@ -62,6 +62,16 @@ final class BufferedRangeRepair implements RangeRepair, BufferedComponent {
     }
 
     @Override
+    public @Nullable List<KeyRange> findLostTableRanges(int tableId) {
+        List<KeyRange> lostRanges = store.listLostRanges(mutationSpace.partition());
+        return lostRanges == null
+                ? null
+                : lostRanges.stream()
+                        .filter(range -> KeySpace.getSpaceId(range.fromKey()) == tableId)
+                        .toList();
+    }
+
+    @Override
     public @Nullable List<KeyRange> pollLostRanges() {
         List<KeyRange> lostRanges = undurableWriteCount > 0 ? null : store.listLostRanges(mutationSpace.partition());
         if (lostRanges == null) {

@@ -1,0 +1,57 @@
+package io.twinsite.partition.salvage;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.partition.api.Lineage;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.state.HeaderField;
+import io.twinsite.partition.state.Table;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Maintains a leader's {@link Lineage}. Every leadership that may have gone backward starts a branch, whether or not a
+ * handshake later detects a loss.
+ */
+public final class LineageRecorder {
+    /** The key in {@link Table#REPLACED_STREAMS}, whose other keys have 8 bytes. */
+    static final byte[] RECORD_KEY = {0};
+
+    private static final int MAX_BRANCH_COUNT = 256;
+    private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final LeaderState state;
+    private Lineage lineage;
+
+    /** Must be created before the leadership's first write. */
+    public LineageRecorder(LeaderState state) {
+        this.state = state;
+        this.lineage = Lineage.decode(state.getRecord(Table.REPLACED_STREAMS, RECORD_KEY));
+        if (state.getLog().isHistoryUnconfirmed()) {
+            startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
+        }
+        startFirstBranch();
+    }
+
+    /** Also call it within the entry that lowers the hybrid clock to {@code startTimestamp}. */
+    public void startBranch(long startTimestamp) {
+        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            var branch = new Lineage.Branch(state.getContext().getRandom().nextLong(), startTimestamp);
+            lineage = lineage.withBranch(branch).retainLatest(MAX_BRANCH_COUNT);
+            state.putRecord(Table.REPLACED_STREAMS, RECORD_KEY, lineage.encode());
+        }
+    }
+
+    /** Returns the timestamp up to which this history holds every write of a replica with {@code discardedLineage}. */
+    long findRetainedTimestamp(Lineage discardedLineage) {
+        return lineage.findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
+    }
+
+    // Two empty lineages prove nothing, because the histories may have diverged before cluster version 3.
+    private void startFirstBranch() {
+        if (lineage.branches().isEmpty()) {
+            startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
+        }
+        if (lineage.branches().isEmpty()) {
+            state.startTimer(ACTIVATION_POLL_NANOS, this::startFirstBranch);
+        }
+    }
+}
