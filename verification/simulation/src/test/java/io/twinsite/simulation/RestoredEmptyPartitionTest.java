@@ -8,7 +8,6 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
@@ -28,9 +27,7 @@ class RestoredEmptyPartitionTest {
         assertPutSucceedsAfterRestore();
     }
 
-    /** A partition whose change sequence is 0 is rebuilt instead of merged, and a rebuild refuses all requests. */
     @Test
-    @ExpectedFailure(messagePattern = "(?s)put after the restore.*rebuil")
     void acceptsPutWithoutLinkIfCopyIsEmpty() {
         assertPutSucceedsAfterRestore();
     }

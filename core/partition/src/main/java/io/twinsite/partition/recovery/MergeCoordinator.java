@@ -7,6 +7,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
@@ -66,8 +67,11 @@ public final class MergeCoordinator {
     /** Takes a stream ID above {@code knownStreamId} and starts a merge. A partition that lost everything is rebuilt. */
     public void startRecovery(long knownStreamId) {
         setVersion2Value(HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
+        // A partition with a branch has served, and must keep taking writes if the link fails during its merge.
         boolean isEmpty = FirstHandshake.isAwaited(state)
-                || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0 && !merge.isMerging());
+                || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0
+                        && state.getValue(HeaderField.BRANCH_ID) == StreamPosition.NO_BRANCH
+                        && !merge.isMerging());
         requestMerge(
                 knownStreamId,
                 isEmpty || merge.isRebuilding() ? RecoveryState.REBUILDING : RecoveryState.RECOVERING,
