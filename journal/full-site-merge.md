@@ -10,7 +10,11 @@ then refused the deletes that would have freed space.
 to half its reserve. Its scan now runs on a full disk, so there a shard has only 8 MiB, or one document, of copies in its
 logs. `site rebuild` refuses a full site.
 
-**Still open.** Below half the reserve a site takes no documents, so a restored or recovered site, which sends its own, still
-waits for space there.
+Below half the reserve it takes the scan's documents that it already holds or has purged, because those log only a
+checkpoint. It therefore assembles fragmented batches before it decides.
+
+**Still open.** If the recovered site has a write or a document that the full site lacks, the merge waits for space, and reads
+are refused meanwhile. The merge's request follows that write in the stream. It cannot overtake it, because a scan must
+start after the other side's last purge marker, and serving without the merge would return old documents.
 
 **Tests.** `FullSiteMergeTest` and `FullDiskIT.refusesRebuildOfFullSite`.

@@ -50,9 +50,15 @@ class FullSiteMergeTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*RECOVERING.*")
     void mergesAfterForcedRecoveryBelowHalfOfReserve() {
         recoverEastBesideFullWest(48, 20);
+    }
+
+    /** The merge's request follows a write for which west has no room. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*RECOVERING.*")
+    void mergesWithUnshippedWriteBelowHalfOfReserve() {
+        recoverEastBesideFullWest(48, 21);
     }
 
     private void recoverEastBesideFullWest(int freeReservePercent, int documentCount) {

@@ -70,6 +70,11 @@ public final class DocumentMerger {
         }
     }
 
+    /** Returns whether {@code entry} has a higher version than the document or its purged tombstone. */
+    public boolean isNewer(Mutation entry, DocumentMetadata current) {
+        return entry.version().isNewerThan(current.version()) && !wasPurged(entry, current);
+    }
+
     /** Applies an entry during a rebuild. The sender has resolved every local write, so the entry is its whole state. */
     public void copyDocument(Mutation entry, DocumentMetadata current) {
         raiseVerdictFloor(entry);

@@ -9,6 +9,7 @@ import io.twinsite.model.StreamPosition;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.backlog.MissingBodies;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.document.DocumentWriter;
@@ -20,6 +21,7 @@ import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.recovery.ReplacedStreams;
 import io.twinsite.partition.recovery.StaleReadGuard;
 import io.twinsite.partition.repair.DamageGuard;
+import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
@@ -121,6 +123,21 @@ public final class InboundStream {
         return state.getContext().getStorage().isUnderPressure();
     }
 
+    /** Returns whether the disks are full, but have room to log that this side already holds the other site's documents. */
+    public boolean isComparingScanOnFullDisk() {
+        return state.getValue(HeaderField.RECOVERY_STATE) == RecoveryState.ASSISTING
+                && state.getContext().getMergeSpace(state.getCommitted().getPartition()) == MergeSpace.SCARCE;
+    }
+
+    /** Returns false only if {@code mutation} would now store no document. */
+    public boolean mayNeedDiskSpace(Mutation mutation) {
+        return switch (mutation.kind()) {
+            case MERGE_CONTROL, DICTIONARY -> false;
+            case MERGE_DOCUMENT, MERGE_TOMBSTONE, MERGE_LOST -> !isComparingScanOnFullDisk() || mayStore(mutation);
+            default -> true;
+        };
+    }
+
     /** Returns the checkpoint that may be acknowledged to the source. */
     public long getCommittedCheckpoint() {
         return state.getCommitted().getHeader().getValue(HeaderField.CHECKPOINT);
@@ -204,6 +221,12 @@ public final class InboundStream {
         } else {
             resolver.resolveMutation(mutation);
         }
+    }
+
+    // A refusal lasts until the disk has room, so a locked document's copy may wait in its queue instead.
+    private boolean mayStore(Mutation scanEntry) {
+        var current = damageGuard.findResolvableMetadata(scanEntry.key());
+        return current == null || resolver.isNewerScanEntry(scanEntry, current);
     }
 
     private boolean mustDefer(Mutation entry) {

@@ -86,6 +86,11 @@ public final class MutationResolver {
         return !displacedVersions.isActive() || conflicts.getWinners().hasCapacityFor(key);
     }
 
+    /** See {@link DocumentMerger#isNewer}. */
+    boolean isNewerScanEntry(Mutation entry, DocumentMetadata current) {
+        return merger.isNewer(entry, current);
+    }
+
     void registerArrival(Mutation mutation) {
         displacedVersions.registerArrival(mutation);
     }

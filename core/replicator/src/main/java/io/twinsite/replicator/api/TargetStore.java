@@ -38,6 +38,11 @@ public interface TargetStore {
         return isClosing();
     }
 
+    /** Like {@link #isClosing()}, for a part of a message whose content is not known yet. */
+    default boolean isClosingForFragment() {
+        return isClosing();
+    }
+
     /** Returns whether the store is too far behind to take more. Mutations then wait, and flow control stops the source. */
     boolean isOverloaded();
 

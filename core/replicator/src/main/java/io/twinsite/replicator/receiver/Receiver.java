@@ -118,9 +118,11 @@ public final class Receiver {
     }
 
     private static boolean isClosing(InboundSession session, Message message) {
-        return message instanceof Message.Batch batch
-                ? session.target.isClosingFor(batch.mutations())
-                : session.target.isClosing();
+        return switch (message) {
+            case Message.Batch batch -> session.target.isClosingFor(batch.mutations());
+            case Message.Fragment _ -> session.target.isClosingForFragment();
+            default -> session.target.isClosing();
+        };
     }
 
     private boolean hasMemory(InboundSession session, Message message) {

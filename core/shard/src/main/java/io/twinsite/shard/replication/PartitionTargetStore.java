@@ -51,16 +51,20 @@ public final class PartitionTargetStore implements TargetStore {
         return !admission.admitMutations() || stream.isTransferringLeadership();
     }
 
-    // A site that is being rebuilt from this one sends nothing else, and serves nothing until these have passed.
+    // A site that recovers from this one refuses reads until its control entries and its scan have passed.
     @Override
     public boolean isClosingFor(List<Mutation> batch) {
         for (int index = 0; index < batch.size(); index++) {
-            Mutation.Kind kind = batch.get(index).kind();
-            if (kind != Mutation.Kind.MERGE_CONTROL && kind != Mutation.Kind.DICTIONARY) {
+            if (stream.mayNeedDiskSpace(batch.get(index))) {
                 return isClosing();
             }
         }
         return stream.isTransferringLeadership();
+    }
+
+    @Override
+    public boolean isClosingForFragment() {
+        return stream.isComparingScanOnFullDisk() ? stream.isTransferringLeadership() : isClosing();
     }
 
     @Override
