@@ -12,6 +12,15 @@ other side went backward too, it removes such a document there. It stores no flo
 missed mutations.
 
 **Cost.** One header field, from cluster version 3. Each such document gets a `recovery` record, because a third recovery or
-a wrong clock can defeat the argument. The verdict of its last write then reads `lost`.
+a wrong clock can defeat the argument.
+
+**The verdict.** Such a record turned `applied` into `lost`. After east is restored from a copy that holds version v, and
+west has been wiped and rebuilt since, these histories leave the same state:
+
+1. West's rebuild copied v, which was then deleted and purged.
+2. East had also gone back to a copy without v when west was wiped, so v was never deleted. Another key's purge raised the floor.
+
+The second needs the record, so it stays. A `recovery` record without a winner now gives the verdict 410 `purged`, which is
+true of both.
 
 **Test.** `RepeatedRecoveryTest`.

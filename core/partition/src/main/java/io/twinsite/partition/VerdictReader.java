@@ -28,8 +28,9 @@ final class VerdictReader {
 
     /** See {@link PartitionQueries#findVerdict}. */
     Verdict findVerdict(Key key, Version version, long sourceSequence) {
-        if (conflicts.hasConflict(key, version)) {
-            return Verdict.LOST;
+        Verdict recordedVerdict = conflicts.findRecordedVerdict(key, version);
+        if (recordedVerdict != null) {
+            return recordedVerdict;
         }
         // During a snapshot import the applied index is 0, and a document may be present before its conflict records.
         if (state.getStorage().getAppliedIndex() == 0 || !isResolved(key, version, sourceSequence)) {
@@ -40,8 +41,9 @@ final class VerdictReader {
 
     /** See {@link PartitionQueries#findLocalVerdict}. */
     Verdict findLocalVerdict(Key key, Version version) {
-        if (conflicts.hasConflict(key, version)) {
-            return Verdict.LOST;
+        Verdict recordedVerdict = conflicts.findRecordedVerdict(key, version);
+        if (recordedVerdict != null) {
+            return recordedVerdict;
         }
         if (!mayHaveIssued(key, version)) {
             return Verdict.NOT_ISSUED;

@@ -10,6 +10,7 @@ import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.PurgedRange;
+import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
@@ -43,8 +44,17 @@ public final class ConflictReader {
                         .getFirst();
     }
 
-    public boolean hasConflict(Key key, Version loserVersion) {
-        return state.getTable(Table.CONFLICTS).getRecord(ConflictKeys.encodeId(key, loserVersion)) != null;
+    /** Returns the verdict that the record of {@code loserVersion} proves, or null if there is no record. */
+    public @Nullable Verdict findRecordedVerdict(Key key, Version loserVersion) {
+        byte[] value = state.getTable(Table.CONFLICTS).getRecord(ConflictKeys.encodeId(key, loserVersion));
+        if (value == null) {
+            return null;
+        }
+        // A merge records a version whose document is absent, although it may have been applied, deleted and purged.
+        ConflictRecord conflict = StoredConflict.decode(value).conflict();
+        boolean mayHaveBeenApplied = conflict.reason() == ConflictRecord.Reason.RECOVERY
+                && conflict.winnerVersion().equals(Version.NONE);
+        return mayHaveBeenApplied ? Verdict.UNKNOWN : Verdict.LOST;
     }
 
     public List<PurgedRange> listPurgedRanges() {

@@ -2,10 +2,11 @@ package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.partition.api.Verdict;
 import io.twinsite.replicator.api.ReplicatorSettings;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,11 +83,18 @@ class RepeatedRecoveryTest {
         assertThat(pair.east.readDocuments()).isEmpty();
     }
 
-    /** West cannot tell that the copy precedes the state from which it was rebuilt. */
-    @Test
-    @ExpectedFailure(messagePattern = "RECOVERY first")
-    void recordsNoPurgedDocumentIfBackupPredatesWipeOfOtherSite() {
-        writeDocument(pair.east, "first");
+    /** West cannot tell that the copy precedes the state from which it was rebuilt, so the version gets a record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoAppliedWriteAsLostIfBackupPredatesWipeOfOtherSite(boolean isWrittenAtRestoredSite) {
+        PartitionHost source = isWrittenAtRestoredSite ? pair.east : pair.west;
+        PartitionHost target = isWrittenAtRestoredSite ? pair.west : pair.east;
+        writeDocument(source, "first");
+        var write = pair.allWrites.getLast();
+        Supplier<Verdict> verdictQuery = () -> source.getPartition()
+                .findWriteEvidence(write.key(), write.version())
+                .decideVerdict(sequence -> target.getQueries().findVerdict(write.key(), write.version(), sequence));
+        assertThat(verdictQuery.get()).isEqualTo(Verdict.APPLIED);
         var backup = pair.east.createBackup();
         pair.west.wipeDisks();
         pair.waitUntilConverged();
@@ -95,7 +103,9 @@ class RepeatedRecoveryTest {
         pair.east.restoreBackup(backup);
         pair.waitUntilConverged();
 
-        assertThat(pair.describeConflicts()).isEmpty();
+        assertThat(verdictQuery.get()).isEqualTo(Verdict.UNKNOWN);
+        assertThat(pair.east.readDocuments()).isEmpty();
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY first");
     }
 
     private void writeDocument(PartitionHost host, String body) {
