@@ -34,6 +34,7 @@ final class ConflictAges {
     private final long boundNanos;
     private final PendingLoads loads = new PendingLoads();
     private @Nullable Segment openSegment;
+    private boolean hasFirstSegment;
 
     /** {@code offsetNanos} is the running time minus the elapsed-time clock, which read {@code startNanos}. */
     private record Segment(long startNanos, long offsetNanos) {
@@ -75,6 +76,31 @@ final class ConflictAges {
         }
     }
 
+    /**
+     * Gives the records from before cluster version 3 a segment, before the floor limit forgets the steps that followed
+     * them. A second segment ends it, so that its offset delays no purge by more than the minimum age.
+     */
+    void registerEarlierRecords() {
+        if (hasFirstSegment
+                || state.getValue(HeaderField.CONFLICT_COUNT) == 0
+                || !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            return;
+        }
+        Boolean hasRow = loads.tryRead(
+                state.getContext().getStorage(), () -> state.getRecord(Table.PURGED_RANGES, FIRST_SEGMENT_KEY) != null);
+        hasFirstSegment = hasRow != null;
+        if (hasRow == null) {
+            state.startTimer(LOAD_RETRY_INTERVAL.toNanos(), this::registerEarlierRecords);
+        } else if (!hasRow) {
+            long offsetNanos = state.getClock().getFloorLimit().getNanos()
+                    - state.getClock().getNanos();
+            state.putRecord(Table.PURGED_RANGES, FIRST_SEGMENT_KEY, new Segment(0, offsetNanos).encode());
+            registerRecord(
+                    state.getValue(HeaderField.CONFLICTS_LOST) + 1,
+                    state.getContext().getWallMillis());
+        }
+    }
+
     /** Passes {@code callback} the detection time, in milliseconds, before which every record is at least {@code minAge} old. */
     void computeCutoff(Duration minAge, LongConsumer callback) {
         if (minAge.isZero()) {
@@ -109,7 +135,7 @@ final class ConflictAges {
                 return lowestNanos;
             }
         }
-        // Records from before cluster version 3 have no segment. The floor limit discounts the recent steps.
+        // Records from before cluster version 3 have no segment yet. The floor limit discounts the recent steps.
         return Math.min(lowestNanos, state.getClock().getFloorLimit().getNanos() - elapsedNanos);
     }
 

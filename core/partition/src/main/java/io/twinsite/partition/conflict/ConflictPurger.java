@@ -49,6 +49,7 @@ public final class ConflictPurger {
     public void purgeExpiredConflicts() {
         verdictFloors.mergeExpiredFloors();
         ages.refreshClockReading();
+        ages.registerEarlierRecords();
         var retention = state.getContext().getSettings().conflictRetention();
         if (retention == null || isRetentionPurgeRunning || state.getValue(HeaderField.CONFLICT_COUNT) == 0) {
             return;

@@ -2,6 +2,7 @@ package io.twinsite.partition.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -19,7 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConflictLogTest {
     private static final List<String> KEYS_BY_TIME = List.of("b", "ab", "a\0", "a", "c", "a");
@@ -118,12 +119,18 @@ class ConflictLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 15})
-    void retentionCountsFromDetectionDespiteClockCorrection(int idleDays) {
+    @CsvSource({"0, 3", "15, 3", "0, 2", "15, 2"})
+    void retentionCountsFromDetectionDespiteClockCorrection(int idleDays, int versionAtDetection) {
         var retention = RETENTION.plusDays(idleDays);
-        var site = new TestSite(Site.WEST, TestSite.SETTINGS.withRetentions(RETENTION, retention));
+        var clusterVersion = new ClusterVersion(versionAtDetection);
+        var site = new TestSite(Site.WEST, TestSite.SETTINGS.withRetentions(RETENTION, retention), clusterVersion);
         site.stepWallClocks(Duration.ofDays(-100));
+        if (versionAtDetection < ClusterVersion.V3) {
+            // The floor limit samples the running time once a second.
+            site.runFor(Duration.ofSeconds(2));
+        }
         recordLossToHolder(site);
+        clusterVersion.activateVersion(ClusterVersion.V3);
         site.stepWallClocks(Duration.ofDays(100));
         site.failOver(0);
         for (int day = 0; day < idleDays; day++) {
