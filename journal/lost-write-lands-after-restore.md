@@ -8,7 +8,14 @@ locks. The holders wrote, the puts got 409, and the site was restored. The puts 
 1. The holder writes and the put is refused; nothing is shipped; the site is restored from the copy.
 2. The site loses power at the instant of the copy.
 
-In the second, the queued put may have been acknowledged with 202, and must land. If the holder's write has reached the other
-site, it wins in the merge, and the verdict stays `lost`.
+In the second, the queued put may have been acknowledged with 202, and must land.
 
-**Test.** `RestoredQueueTest`, which is expected to fail.
+**If the holder's write has reached the other site,** it must win in the merge. It did not on a document dated in the future:
+the replayed put skipped the [random gap](versions-reused-after-restore.md), and so passed the holder's version. A write from
+an inherited queue now skips nothing, and stays within the timestamps that the holder's write reserved for its losers. Its
+CAS and the next new write take the gap instead.
+
+**Still open.** If the queue holds, ahead of the put, a write of the other site that is dated after the holder's, the replayed
+put counts upward from that write and lands. The queue drains before the merge delivers any evidence.
+
+**Test.** `RestoredQueueTest`; the case without evidence is expected to fail.

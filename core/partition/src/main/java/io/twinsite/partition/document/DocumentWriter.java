@@ -97,9 +97,22 @@ public final class DocumentWriter {
 
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
     public long getTimestampFloor(DocumentMetadata current) {
+        return restoreGap.raiseTimestampFloor(current, getStoredTimestampFloor(current));
+    }
+
+    /**
+     * Returns the timestamp of a write that an earlier leadership queued. It skips no gap, because it must stay below a
+     * lock holder's write that a restore has forgotten.
+     */
+    long issueReplayTimestamp(DocumentMetadata current, long arrivalTimestamp) {
+        long timestamp = Math.max(arrivalTimestamp, getStoredTimestampFloor(current) + 1);
+        restoreGap.recordReplay(timestamp);
+        return timestamp;
+    }
+
+    private long getStoredTimestampFloor(DocumentMetadata current) {
         long timestamp = current.version().timestamp();
-        return restoreGap.raiseTimestampFloor(
-                current, timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp);
+        return timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp;
     }
 
     long getNextCas(DocumentMetadata current, long timestamp) {
@@ -111,7 +124,8 @@ public final class DocumentWriter {
             floor = Math.max(floor, HybridClock.getNextTimestamp(timestamp, context.getWallNanos()) + boundNanos);
         }
         floor = Math.max(current.cas(), floor);
-        return timestamp > floor ? timestamp : restoreGap.raiseCasFloor(current, floor) + 1;
+        // A timestamp that counts upward from the floor may be a forgotten CAS too.
+        return timestamp > floor + 1 ? timestamp : restoreGap.raiseCasFloor(current, floor) + 1;
     }
 
     /** Gives a live document a new CAS, as an import that changes no attribute would. */

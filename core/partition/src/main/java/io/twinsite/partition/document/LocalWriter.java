@@ -74,6 +74,11 @@ public final class LocalWriter {
     }
 
     public Response applyWrite(Request.Write write, long arrivalTimestamp) {
+        return applyWrite(write, arrivalTimestamp, /* isInherited= */ false);
+    }
+
+    /** {@code isInherited} says whether an earlier leadership queued {@code write}. */
+    public Response applyWrite(Request.Write write, long arrivalTimestamp, boolean isInherited) {
         var key = write.key();
         var cached = findSufficientMetadata(write);
         var current = cached != null ? cached : documents.getMetadata(key);
@@ -81,7 +86,9 @@ public final class LocalWriter {
         if (failure != null) {
             return failure;
         }
-        long timestamp = Math.max(arrivalTimestamp, documents.getTimestampFloor(current) + 1);
+        long timestamp = isInherited
+                ? documents.issueReplayTimestamp(current, arrivalTimestamp)
+                : Math.max(arrivalTimestamp, documents.getTimestampFloor(current) + 1);
         if (write.update() instanceof Update.Edit edit) {
             return applyEdit(key, current, edit, write.condition(), timestamp);
         }

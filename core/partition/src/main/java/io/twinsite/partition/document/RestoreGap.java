@@ -3,6 +3,8 @@ package io.twinsite.partition.document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Keeps a history that may have gone backward from repeating the versions and CAS values that it forgot. Ahead of the
@@ -16,6 +18,9 @@ final class RestoreGap {
     private final LeaderState state;
     private final long gap;
     private final long inheritedChangeSequence;
+
+    /** The future timestamps of inherited queued writes, which skip nothing. The next new write must. */
+    private final Set<Long> replayedTimestamps = new HashSet<>();
 
     /** Must be created before the leadership's first write. Also advances a hybrid clock that is ahead. */
     RestoreGap(LeaderState state) {
@@ -43,11 +48,18 @@ final class RestoreGap {
         if (gap == 0 || floor <= state.getValue(HeaderField.HYBRID_CLOCK)) {
             return floor;
         }
-        if (isInherited(current)) {
+        if (isInherited(current) || replayedTimestamps.contains(floor)) {
             return floor + gap;
         }
         // If the first change was an import, only the CAS has skipped.
         return current.cas() - floor <= 2 * MAX_GAP ? Math.max(floor, current.cas()) : floor;
+    }
+
+    /** Signals that a queued write of an earlier leadership may take {@code timestamp}, without a gap. */
+    void recordReplay(long timestamp) {
+        if (gap != 0 && timestamp > state.getValue(HeaderField.HYBRID_CLOCK)) {
+            replayedTimestamps.add(timestamp);
+        }
     }
 
     private boolean isInherited(DocumentMetadata current) {

@@ -27,6 +27,11 @@ final class QueuedWriteApplier {
     private final LockRecord lockRecord;
     private final LoserBases loserBases;
 
+    /** The entries before this position were queued by an earlier leadership. */
+    private final long inheritedEndPosition;
+
+    private boolean isHeadInherited;
+
     /** The scan for the patch at the head, while it is in progress. */
     private @Nullable BodyScan headScan;
 
@@ -39,6 +44,7 @@ final class QueuedWriteApplier {
         this.key = key;
         this.lockRecord = lockRecord;
         this.loserBases = loserBases;
+        this.inheritedEndPosition = lockRecord.tailPosition;
     }
 
     boolean isScanning() {
@@ -96,6 +102,7 @@ final class QueuedWriteApplier {
         var base = headBase;
         headScan = null;
         headBase = null;
+        isHeadInherited = position < inheritedEndPosition;
         var cap = lockRecord.arrivalCap;
         long arrivalTimestamp =
                 cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
@@ -140,7 +147,7 @@ final class QueuedWriteApplier {
 
     private Response applyUnlessDamaged(Request.Write write, long arrivalTimestamp) {
         try {
-            return localWriter.applyWrite(write, arrivalTimestamp);
+            return localWriter.applyWrite(write, arrivalTimestamp, isHeadInherited);
         } catch (DamagedDocumentException _) {
             return services.damageCheck().createFailure(key);
         }
