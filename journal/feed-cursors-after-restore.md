@@ -8,6 +8,9 @@ cursor got 200, without 20 deletes and 80 puts. Incremental backups and the conf
 **Fix.** Each leadership that may have gone backward logs a feed epoch: a random ID and the present sequences. A cursor
 carries the ID of the epoch that issued its sequence. A restart therefore expires no cursor, and a restore those beyond the copy.
 
+A copy from cluster version 2 had no epoch, and neither had the forgotten history, because an upgrade's restarts precede the
+activation. Every leader now starts an epoch when version 3 becomes active.
+
 **Cost.** A field and a list in the partition's header, from cluster version 3. A cursor expires after 64 such leaderships with
 changes in between.
 

@@ -20,8 +20,13 @@ site whose handshakes took over 1 s.
 after 4 s. They wait for it again when the link returns, if the partition has served without it. If the link fails within
 3 s before or during that handshake, they wait up to 3 s instead of 1 s. No format changed.
 
-**Not fixed.** An independent test of the fix showed that a restored site still serves old documents while the other site is
-reachable but has no leader. Waiting for one would stop reads after a plain power loss too. A surviving replica there holds
-the evidence, but no message asks it.
+**A site without a leader.** An independent test of the fix showed that a restored site still served old documents while the
+other site was reachable but had no leader. Waiting for one would stop reads after a plain power loss too. A leader that has
+had no handshake now asks every node there, each 400 ms, for its replica's stream positions (`ProgressExchange`). A replica
+that has restarted applies nothing without a leader, so it adds the header differences of its log (`LogPreview`). Even an
+uncommitted entry there proves what this side once sent or acknowledged. Such a proof causes the refusals of a merge, and
+nothing durable: the handshake still decides. This adds two frame kinds to cluster version 3.
+
+If no reachable replica there has seen the forgotten writes, or none answers within 3 s, the restore looks like a power loss.
 
 **Test.** `StaleReadTest`.

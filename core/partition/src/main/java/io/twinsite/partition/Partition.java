@@ -8,6 +8,7 @@ import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.api.WriteEvidence;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
@@ -24,6 +25,7 @@ import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.EntryFragments;
+import io.twinsite.partition.state.LogPreview;
 import io.twinsite.partition.state.Snapshots;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
@@ -45,6 +47,7 @@ public final class Partition implements StateMachine {
     private final Snapshots snapshots;
     private final PartitionQueries queries;
     private final ReplicaRecords records;
+    private final LogPreview logPreview;
     private @Nullable PartitionLeader leader;
     private long requestCount;
     private LongConsumer applyListener = _ -> {};
@@ -55,6 +58,7 @@ public final class Partition implements StateMachine {
         this.state = new AppliedState(index, context);
         this.snapshots = new Snapshots(state);
         this.records = new ReplicaRecords(state, log);
+        this.logPreview = new LogPreview(state, log);
         this.queries = new ReplicaQueries(
                 state,
                 log::getHistoryId,
@@ -164,6 +168,16 @@ public final class Partition implements StateMachine {
     /** Returns whether the partition started empty, and refuses requests until it has the other site's documents. */
     public boolean isAwaitingPeer() {
         return FirstHandshake.isAwaited(state.getHeader(), log) || FirstHandshake.isAwaitingCopy(state.getHeader());
+    }
+
+    /** Advances {@link #getStreamProgress} through the unapplied entries, and returns whether more remain. */
+    public boolean previewLog() {
+        return logPreview.readEntries();
+    }
+
+    /** Returns what this replica knew of both streams at the last {@link #previewLog}. */
+    public StreamProgress getStreamProgress() {
+        return StreamIdentity.describeProgress(logPreview.getHeader());
     }
 
     /** Returns this leader's count of documents and tombstones that are dated in the future, or null if it is unknown. */

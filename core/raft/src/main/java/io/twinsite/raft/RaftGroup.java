@@ -118,6 +118,22 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     @Override
+    public long findEntryTerm(long index) {
+        return index > replica.log.getBaseIndex() && index <= replica.log.getLastIndex()
+                ? replica.log.getPosition(index).term()
+                : 0;
+    }
+
+    @Override
+    public byte @Nullable [] tryReadPayload(long index) {
+        LogEntry entry = replica.log.tryReadEntry(index, WorkClass.CATCH_UP);
+        if (entry == null) {
+            return null;
+        }
+        return entry.type() == LogEntry.COMMAND ? entry.payload() : new byte[0];
+    }
+
+    @Override
     public void reportDamage(String cause) {
         replica.markStateUnreadable(cause);
     }

@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine's handle on its group. {@link #propose} and {@link #requestReadIndex} are valid from {@link
@@ -62,6 +63,19 @@ public interface ReplicatedLog {
      */
     default void reportDamage(String cause) {
         throw new UnsupportedOperationException("this log cannot repair its state machine: cause=" + cause);
+    }
+
+    /** Returns the term of the entry at {@code index}, committed or not, or 0 if the log does not hold it. */
+    default long findEntryTerm(long index) {
+        return 0;
+    }
+
+    /**
+     * Returns the payload of an entry that the log holds, which is empty for Raft's own. Returns null if the entry is
+     * damaged, is still loading or must wait for a time slice.
+     */
+    default byte @Nullable [] tryReadPayload(long index) {
+        return null;
     }
 
     /** Returns whether this replica waits for a snapshot that replaces its state. */

@@ -39,6 +39,7 @@ import io.twinsite.shard.repair.RangeRepairer;
 import io.twinsite.shard.repair.RecordRepairer;
 import io.twinsite.shard.replication.PartitionChangeSource;
 import io.twinsite.shard.replication.PartitionTargetStore;
+import io.twinsite.shard.replication.ProgressExchange;
 import io.twinsite.shard.routing.Announcement;
 import io.twinsite.shard.routing.LeaderAnnouncer;
 import io.twinsite.shard.routing.LeaderDirectory;
@@ -78,6 +79,7 @@ public final class Shard implements AutoCloseable {
     private final LeaderAnnouncer announcer;
     private final SiteClock siteClock;
     private final ClockExchange clockExchange;
+    private final ProgressExchange progressExchange;
     private final NodeHealth health;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
@@ -133,6 +135,7 @@ public final class Shard implements AutoCloseable {
                         frame,
                         frame.length),
                 partition -> findRemoteLeader(environment.leaders(), partition));
+        progressExchange = new ProgressExchange(site, partitions, clock, peerShards, environment.clusterVersion());
         replyForwarder = new ReplyForwarder(settings.self(), storeContext, peerShards);
         handoverLeases = new HandoverLeases(
                 settings.self(),
@@ -193,6 +196,7 @@ public final class Shard implements AutoCloseable {
         clockExchange.setMembers(members);
         siteSpace.setMembers(members);
         handoverLeases.setMembers(members);
+        progressExchange.setMembers(members);
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */
@@ -229,6 +233,10 @@ public final class Shard implements AutoCloseable {
             replyForwarder.receiveFrame(sender, buffer, length);
         } else if (kind == FrameKind.HANDOVER_LEASE && isSameSite) {
             handoverLeases.receiveRequest(sender, buffer, length);
+        } else if (kind == FrameKind.PROGRESS_REQUEST && !isSameSite) {
+            progressExchange.receiveRequest(sender, buffer, length);
+        } else if (kind == FrameKind.PROGRESS_REPORT && !isSameSite) {
+            damageBarrier.runStep(() -> progressExchange.receiveReport(buffer, length));
         } else if (kind == FrameKind.RECORD_REPAIR) {
             damageBarrier.runStep(() -> recordRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.ANNOUNCEMENT) {
@@ -293,6 +301,7 @@ public final class Shard implements AutoCloseable {
         admission.tick();
         damageBarrier.runStep(storeContext::tick);
         damageBarrier.runStep(replicator::tick);
+        progressExchange.tick();
         announcer.tick();
         handoverLeases.tick();
         damageBarrier.runStep(recordRepairer::tick);

@@ -13,7 +13,6 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -97,20 +96,39 @@ class StaleReadTest {
         assertThat(readVersion()).isEqualTo(expectedVersion);
     }
 
-    /** Only a leader answers handshakes, and waiting for one would stop a site that has merely lost power. */
-    @Test
-    @ExpectedFailure(messagePattern = "version beside a leaderless site")
-    void returnsNoOldVersionAfterRestoreIfOtherSiteHasNoLeader() {
-        Version expectedVersion = writeVersion();
+    /** Only a leader answers handshakes. A survivor that has restarted holds the write only in its log. */
+    @ParameterizedTest
+    @CsvSource({"EAST, false", "EAST, true", "WEST, false", "WEST, true"})
+    void returnsNoOldVersionAfterRestoreIfOtherSiteHasNoLeader(Site writingSite, boolean hasSurvivorRestarted) {
+        Version expectedVersion = writeVersion(writingSite);
         List<SimulatedNode> stoppedNodes = cluster.getNodes(Site.WEST).subList(0, 2);
         stoppedNodes.forEach(SimulatedNode::killProcess);
         nodes.forEach(SimulatedNode::killProcess);
+        if (hasSurvivorRestarted) {
+            cluster.getNodes(Site.WEST).getLast().cutPower();
+            cluster.getNodes(Site.WEST).getLast().startProcess();
+        }
 
         nodes.forEach(this::restoreNode);
         scheduler.scheduleAfter(
                 Duration.ofSeconds(10).toNanos(), () -> stoppedNodes.forEach(SimulatedNode::startProcess));
 
         assertThat(readVersion()).as("version beside a leaderless site").isEqualTo(expectedVersion);
+    }
+
+    @Test
+    void servesAfterRestoreIfLinkFailsBesideLeaderlessSite() {
+        writeVersion();
+        cluster.getNodes(Site.WEST).subList(0, 2).forEach(SimulatedNode::killProcess);
+        nodes.forEach(SimulatedNode::killProcess);
+        nodes.forEach(this::restoreNode);
+        scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(scenario.sendRequest(Site.EAST, READ)).isInstanceOf(Response.Failure.class);
+        assertThat(scenario.sendRequest(Site.EAST, scenario.createPut(0))).isInstanceOf(Response.Written.class);
+
+        scenario.cutLink();
+
+        assertThat(measureReadDuration()).isLessThan(Duration.ofSeconds(4));
     }
 
     @Test
@@ -167,7 +185,11 @@ class StaleReadTest {
     }
 
     private Version writeVersion() {
-        var written = (Response.Written) scenario.putDocument(Site.EAST, 0);
+        return writeVersion(Site.EAST);
+    }
+
+    private Version writeVersion(Site site) {
+        var written = (Response.Written) scenario.putDocument(site, 0);
         scheduler.runFor(Duration.ofSeconds(2));
         return written.version();
     }

@@ -50,6 +50,9 @@ public final class StaleReadGuard {
     private boolean isOutboundCompared;
     private boolean isPollScheduled;
 
+    /** Whether a replica at the other site has shown a loss. It counts until the handshakes decide. */
+    private boolean isLossReported;
+
     private record WaitingRequest(Request request, Consumer<Response> callback, long arrivalNanos) {
         int estimateSizeBytes() {
             return LeaderState.REQUEST_OVERHEAD_BYTES
@@ -69,7 +72,7 @@ public final class StaleReadGuard {
 
     /** Delays or refuses {@code request} if its answer could come from an old document, and returns whether it did. */
     public boolean interceptRequest(Request request, Consumer<Response> callback) {
-        boolean isStale = merge.isIncomplete()
+        boolean isStale = (merge.isIncomplete() || (isLossReported && isHandshakePending()))
                 && (reachability != PeerReachability.NONE || getNanosSince(startNanos) < MERGE_CONNECT_TIMEOUT_NANOS);
         // A scheduled poll means that requests are waiting, which this one must not overtake.
         if (!(isStale || isPollScheduled || isAwaitingHandshake()) || !dependsOnDocument(request)) {
@@ -97,6 +100,20 @@ public final class StaleReadGuard {
         isOutboundCompared = true;
     }
 
+    /** Returns whether a replica at the other site, with or without a leader, could still show a loss. */
+    public boolean needsPeerProgress() {
+        return isHandshakePending()
+                && reachability != PeerReachability.NONE
+                && !isLossReported
+                && !merge.isIncomplete()
+                && !FirstHandshake.isAwaited(state);
+    }
+
+    /** Signals that a replica at the other site knows of mutations that this side has forgotten. */
+    public void onLossReported() {
+        isLossReported = true;
+    }
+
     public void setPeerReachability(PeerReachability reachability) {
         this.reachability = reachability;
     }
@@ -106,10 +123,13 @@ public final class StaleReadGuard {
         releaseRequests(0, (_, callback) -> callback.accept(Replies.NOT_LEADER));
     }
 
+    private boolean isHandshakePending() {
+        return mayHaveRegressed && !(isInboundCompared && isOutboundCompared);
+    }
+
     private boolean isAwaitingHandshake() {
         // Time as a follower counts toward the timeout, because the process could connect meanwhile.
-        return mayHaveRegressed
-                && !(isInboundCompared && isOutboundCompared)
+        return isHandshakePending()
                 && (reachability == PeerReachability.LEADER
                         || state.getLog().getMillisSinceFirstLeader() < CONNECT_TIMEOUT_MILLIS);
     }

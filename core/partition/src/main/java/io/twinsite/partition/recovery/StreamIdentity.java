@@ -5,10 +5,12 @@ import static io.twinsite.model.StreamOffer.getGeneration;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Identifies the history of a partition's outbound stream.
@@ -29,6 +31,8 @@ public final class StreamIdentity {
     /** The first generation's lowest branch ID, which only {@link #logEmptyBranch} logs. */
     private static final long EMPTY_BRANCH_ID = 1L << Integer.SIZE;
 
+    private static final long VERSION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final LeaderState state;
     private final long branchId;
 
@@ -37,9 +41,8 @@ public final class StreamIdentity {
         this.state = state;
         this.branchId = Math.max(createIdAfter(state.getValue(HeaderField.BRANCH_ID)), EMPTY_BRANCH_ID + 1);
         if (state.getLog().isHistoryUnconfirmed()
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            state.setValue(
-                    HeaderField.FEED_EPOCH_ID, state.getContext().getRandom().nextLong(1, FeedEpochs.ID_LIMIT));
+                || !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            startFeedEpoch();
         }
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
@@ -89,6 +92,36 @@ public final class StreamIdentity {
 
     /** Returns whether {@code position}, or a forced recovery of the Raft group, shows that this side went backward. */
     public boolean hasRegressed(StreamPosition position) {
+        return isBeyondHistory(position)
+                || (position.streamId() == state.getValue(HeaderField.OUTBOUND_STREAM_ID)
+                        && state.getLog().getRecoveryEpoch() != state.getValue(HeaderField.RECOVERY_EPOCH));
+    }
+
+    /** Returns whether a replica at the other site holds or has trimmed mutations that this side has forgotten. */
+    public boolean isBehindPeer(StreamProgress progress) {
+        StreamOffer source = progress.outbound();
+        return isBeyondHistory(progress.inbound())
+                || (source.streamId() >= state.getValue(HeaderField.INBOUND_STREAM_ID)
+                        && source.trimmedSequence() > state.getValue(HeaderField.CHECKPOINT)
+                        && !new ReplacedStreams(state)
+                                .hasReceivedSequence(source.verifiedStreamId(), source.trimmedSequence()));
+    }
+
+    public static StreamProgress describeProgress(PartitionHeader header) {
+        return new StreamProgress(
+                new StreamPosition(
+                        header.getValue(HeaderField.INBOUND_STREAM_ID),
+                        header.getValue(HeaderField.INBOUND_BRANCH_ID),
+                        header.getValue(HeaderField.CHECKPOINT)),
+                new StreamOffer(
+                        header.getValue(HeaderField.OUTBOUND_STREAM_ID),
+                        header.getValue(HeaderField.VERIFIED_STREAM_ID),
+                        header.getValue(HeaderField.BRANCH_ID),
+                        header.getValue(HeaderField.STREAM_START),
+                        header.getValue(HeaderField.TRIMMED_SEQUENCE)));
+    }
+
+    private boolean isBeyondHistory(StreamPosition position) {
         long streamId = state.getValue(HeaderField.OUTBOUND_STREAM_ID);
         if (position.streamId() != streamId) {
             return position.streamId() > streamId;
@@ -97,9 +130,7 @@ public final class StreamIdentity {
         // A branch is logged only after the target was found in this history, so every older branch belongs to it.
         boolean isKnownBranch = position.branchId() == loggedBranchId
                 || getGeneration(position.branchId()) < getGeneration(loggedBranchId);
-        return !isKnownBranch
-                || position.checkpoint() > getLoggedBranchEnd()
-                || state.getLog().getRecoveryEpoch() != state.getValue(HeaderField.RECOVERY_EPOCH);
+        return !isKnownBranch || position.checkpoint() > getLoggedBranchEnd();
     }
 
     /** Returns whether this leadership has found the target's position in the present stream's history. */
@@ -149,6 +180,16 @@ public final class StreamIdentity {
         state.setValue(HeaderField.OUTBOUND_STREAM_ID, hasStartedEmpty ? streamId | STARTED_EMPTY_FLAG : streamId);
         state.setValue(HeaderField.STREAM_START, getLoggedBranchEnd());
         state.setValue(HeaderField.RECOVERY_EPOCH, state.getLog().getRecoveryEpoch());
+    }
+
+    // An epoch at the activation distinguishes all later cursors from those of a restored copy that precedes it.
+    private void startFeedEpoch() {
+        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            state.setValue(
+                    HeaderField.FEED_EPOCH_ID, state.getContext().getRandom().nextLong(1, FeedEpochs.ID_LIMIT));
+        } else {
+            state.startTimer(VERSION_POLL_INTERVAL_NANOS, this::startFeedEpoch);
+        }
     }
 
     /** Returns the highest sequence that this history can have sent. */

@@ -4,6 +4,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamPosition;
+import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
@@ -91,6 +92,18 @@ public final class OutboundStream {
             state.addCommitListener(listener);
         }
         return isRebuilding;
+    }
+
+    /** See {@link StaleReadGuard#needsPeerProgress}. */
+    public boolean needsPeerProgress() {
+        return staleReadGuard.needsPeerProgress();
+    }
+
+    /** Stops answers from old documents if {@code progress} shows a loss. Only a handshake starts the merge. */
+    public void comparePeerProgress(StreamProgress progress) {
+        if (identity.isBehindPeer(progress)) {
+            staleReadGuard.onLossReported();
+        }
     }
 
     public void setPeerReachability(PeerReachability reachability) {

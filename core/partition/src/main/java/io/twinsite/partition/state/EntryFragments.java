@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.FragmentAssembler;
 import io.twinsite.model.MalformedDataException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,11 @@ public final class EntryFragments {
     /** Returns the size of the entry that {@code payload} is or belongs to. */
     public static int getEntryBytes(byte[] payload) {
         return isFragment(payload) ? new ByteReader(payload, 1, payload.length - 1).readInt() : payload.length;
+    }
+
+    /** Returns the bytes of the entry that {@code payload} is or begins. */
+    static byte[] getEntryPrefix(byte[] payload) {
+        return isFragment(payload) ? Arrays.copyOfRange(payload, HEADER_BYTES, payload.length) : payload;
     }
 
     static int getOffset(byte[] payload) {

@@ -16,7 +16,9 @@ public enum FrameKind {
     REPLY_BATCH(20),
     HANDOVER_LEASE(21),
     RUNNING_TIME(9),
-    HEALTH_PROBE(30);
+    HEALTH_PROBE(30),
+    PROGRESS_REQUEST(40),
+    PROGRESS_REPORT(41);
 
     private static final FrameKind[] KINDS = values();
 
@@ -37,6 +39,9 @@ public enum FrameKind {
 
     /** Returns the cluster version that introduced this kind. */
     public int getFirstVersion() {
+        if (code >= PROGRESS_REQUEST.code) {
+            return ClusterVersion.V3;
+        }
         return code <= RPC_RESPONSE.code ? ClusterVersion.V1 : ClusterVersion.V2;
     }
 

@@ -72,6 +72,9 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     /** Makes this site ignore requests for the reverse sequence from its next leadership on, as release 0.1.1 does. */
     boolean isEarlierRelease;
 
+    /** The cluster version with which the next leadership starts. */
+    int initialClusterVersion = ClusterVersion.LATEST;
+
     private final PartitionPair pair;
     private final Site site;
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -279,6 +282,10 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         restoreBackup(createEmptyBackup());
     }
 
+    void activateLatestVersion() {
+        context.getClusterVersion().activateVersion(ClusterVersion.LATEST);
+    }
+
     void serveEmpty() {
         partition.getOutboundStream().serveEmpty(() -> {});
     }
@@ -315,7 +322,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 pair.storeSettings,
                 engine.getShard(0),
                 new DictionaryRegistry(COMPRESSION, Runnable::run),
-                new ClusterVersion(isEarlierRelease ? ClusterVersion.V1 : ClusterVersion.LATEST),
+                new ClusterVersion(isEarlierRelease ? ClusterVersion.V1 : initialClusterVersion),
                 _ -> recordCommittedWrites());
         context.setSiteTime(this);
         replicator = new Replicator(

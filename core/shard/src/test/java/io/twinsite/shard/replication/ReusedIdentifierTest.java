@@ -2,6 +2,7 @@ package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.ChangeCursor;
@@ -98,6 +99,37 @@ class ReusedIdentifierTest {
                 .map(cursor ->
                         restored.getQueries().readChanges(cursor, 10, false).historyReplaced())
                 .containsExactly(false, false, true, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiresChangeCursorBeyondBackupFromClusterVersion2(boolean isActivatedAgain) {
+        restored.initialClusterVersion = ClusterVersion.V2;
+        restored.wipeDisks();
+        pair.waitUntilConverged();
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        ChangeCursor retainedCursor = restored.getQueries().getEndCursor();
+        var backup = restored.createBackup();
+        restored.activateLatestVersion();
+        pair.setLinkStalled(true);
+        pair.advanceTime(Duration.ofSeconds(1));
+        restored.writeDocument("forgotten", "forgotten");
+        pair.advanceTime(Duration.ofSeconds(1));
+        ChangeCursor forgottenCursor = restored.getQueries().getEndCursor();
+
+        restored.outgoingFrames.clear();
+        restored.restoreBackup(backup);
+        if (isActivatedAgain) {
+            restored.activateLatestVersion();
+        }
+        IntStream.range(0, 3).forEach(index -> restored.writeDocument("new-" + index, "new"));
+        pair.waitUntilConverged();
+
+        assertThat(List.of(retainedCursor, forgottenCursor))
+                .map(cursor ->
+                        restored.getQueries().readChanges(cursor, 10, false).historyReplaced())
+                .containsExactly(false, true);
     }
 
     @Test
