@@ -19,7 +19,7 @@ public final class Violations {
         }
     }
 
-    synchronized Map<String, Long> getCounts() {
+    public synchronized Map<String, Long> getCounts() {
         return new TreeMap<>(counts);
     }
 

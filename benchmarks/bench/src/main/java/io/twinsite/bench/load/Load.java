@@ -25,15 +25,17 @@ public final class Load {
     private final LoadShape shape;
     private final WorkerPool workers;
     private final @Nullable ServerMonitor monitor;
+    private final LockDeadlineCheck lockDeadlines;
     private final long startNanos = System.nanoTime() + START_DELAY_NANOS;
     private final LongAdder acknowledgedCount = new LongAdder();
     private final List<CompletableFuture<LoadReport>> workerReports = new ArrayList<>();
     private volatile long endNanos = Long.MAX_VALUE;
 
-    private Load(LoadShape shape, WorkerPool workers, @Nullable ServerMonitor monitor) {
+    private Load(LoadShape shape, WorkerPool workers, @Nullable ServerMonitor monitor, Violations violations) {
         this.shape = shape;
         this.workers = workers;
         this.monitor = monitor;
+        this.lockDeadlines = new LockDeadlineCheck(violations);
     }
 
     /** Starts a load that adds P4 violations to {@code violations}. With {@code statusClient}, it observes the servers. */
@@ -42,8 +44,9 @@ public final class Load {
         ServerMonitor monitor = statusClient == null
                 ? null
                 : new ServerMonitor(statusClient, shape.warmup.plusNanos(START_DELAY_NANOS));
-        var load = new Load(shape, workers, monitor);
-        load.workerReports.addAll(workers.callWorkers(worker -> new WorkerLoad(load, worker, violations).start()));
+        var load = new Load(shape, workers, monitor, violations);
+        load.workerReports.addAll(
+                workers.callWorkers(worker -> new WorkerLoad(load, worker, load.lockDeadlines).start()));
         return load;
     }
 
@@ -72,11 +75,13 @@ public final class Load {
         endNanos = Math.max(System.nanoTime(), getMeasurementStartNanos() + duration.toNanos());
         waitUntilMeasured(duration);
         ServerUsage usage = monitor == null ? ServerUsage.NONE : monitor.finish();
-        return workerReports.stream()
+        LoadReport report = workerReports.stream()
                 .map(CompletableFuture::join)
                 .reduce(LoadReport::mergeWith)
                 .orElseThrow()
                 .withServerUsage(usage);
+        lockDeadlines.resolveUndecidedWrites(() -> LockDeadlineCheck.areAllDrainsTimely(workers.getCluster()));
+        return report;
     }
 
     LoadShape getShape() {

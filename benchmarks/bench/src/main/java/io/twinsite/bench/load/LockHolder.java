@@ -60,7 +60,8 @@ final class LockHolder {
         if (write.site() == site && write.outcome() != Outcome.REFUSED) {
             // The write shares its connection with the lock requests, so they arrive in the order in which they were
             // sent.
-            warehouse.recordDelay(write, write.endNanos() - timeline.findDueTime(write.startNanos()));
+            long delayNanos = write.endNanos() - timeline.findDueTime(write.startNanos());
+            warehouse.recordDelay(write, delayNanos, delayNanos);
         } else if (write.isSuccessful()) {
             warehouse.watchArrival(write, () -> {
                 arrivedWrite = write;
@@ -156,7 +157,7 @@ final class LockHolder {
         arrivedWrite = null;
         warehouse.beginTask();
         Consumer<ReplicationProbe.Result> listener = result -> {
-            warehouse.recordDelay(write, result.elapsedNanos());
+            warehouse.recordDelay(write, result.minElapsedNanos(), result.elapsedNanos());
             warehouse.endTask();
         };
         new ReplicationProbe(worker, write, dueNanos, elapsed -> elapsed > PROBE_TIMEOUT_NANOS, listener).start(0);

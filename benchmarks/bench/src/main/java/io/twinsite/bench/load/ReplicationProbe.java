@@ -23,27 +23,31 @@ record ReplicationProbe(
     private static final int FINE_DIVISOR = 32;
     private static final int COARSE_DIVISOR = 8;
 
-    record Result(boolean isResolved, long elapsedNanos, int readCount) {}
+    /** {@code minElapsedNanos} ends at the start of the last read that found the write unresolved, or is 0. */
+    record Result(boolean isResolved, long minElapsedNanos, long elapsedNanos, int readCount) {}
 
     void start(long firstDelayNanos) {
-        scheduleRead(firstDelayNanos, 1);
+        scheduleRead(firstDelayNanos, 1, 0);
     }
 
-    private void scheduleRead(long delayNanos, int readCount) {
+    private void scheduleRead(long delayNanos, int readCount, long minElapsedNanos) {
         worker.scheduleTask(
                 delayNanos,
                 () -> worker.readDocument(
-                        write.site().getPeer(), write.keyIndex(), read -> handleRead(read, readCount)));
+                        write.site().getPeer(),
+                        write.keyIndex(),
+                        read -> handleRead(read, readCount, minElapsedNanos)));
     }
 
-    private void handleRead(Operation read, int readCount) {
+    private void handleRead(Operation read, int readCount, long oldMinElapsedNanos) {
         long elapsedNanos = read.endNanos() - sinceNanos;
         boolean isResolved = read.vector().coversVersion(write.getVersion());
+        long minElapsedNanos = read.isSuccessful() && !isResolved ? read.startNanos() - sinceNanos : oldMinElapsedNanos;
         if (isResolved || isTimedOut.test(elapsedNanos)) {
-            listener.accept(new Result(isResolved, elapsedNanos, readCount));
+            listener.accept(new Result(isResolved, minElapsedNanos, elapsedNanos, readCount));
         } else {
             int divisor = elapsedNanos < FINE_RANGE_NANOS ? FINE_DIVISOR : COARSE_DIVISOR;
-            scheduleRead(Math.max(MIN_INTERVAL_NANOS, elapsedNanos / divisor), readCount + 1);
+            scheduleRead(Math.max(MIN_INTERVAL_NANOS, elapsedNanos / divisor), readCount + 1, minElapsedNanos);
         }
     }
 }

@@ -1,10 +1,7 @@
 package io.twinsite.bench.load;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.twinsite.bench.check.ViolationKind;
-import io.twinsite.bench.check.Violations;
 import io.twinsite.bench.history.Operation;
 import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.model.Site;
@@ -22,7 +19,7 @@ final class Warehouse {
     private final Worker worker;
     private final Locking locking;
     private final LoadMetrics metrics;
-    private final Violations violations;
+    private final LockDeadlineCheck lockDeadlines;
     private final SplittableRandom random;
     private final int[] keyIndexes;
     private final List<LockHolder> holders = new ArrayList<>();
@@ -30,11 +27,11 @@ final class Warehouse {
     private int activeTaskCount;
     private boolean isStopped;
 
-    Warehouse(Worker worker, Locking locking, LoadMetrics metrics, Violations violations) {
+    Warehouse(Worker worker, Locking locking, LoadMetrics metrics, LockDeadlineCheck lockDeadlines) {
         this.worker = worker;
         this.locking = locking;
         this.metrics = metrics;
-        this.violations = violations;
+        this.lockDeadlines = lockDeadlines;
         this.random = worker.splitRandom();
         KeySpace keys = worker.getKeys();
         this.keyIndexes = worker.getShare()
@@ -86,18 +83,13 @@ final class Warehouse {
         metrics.countOutcome(write.endNanos(), write);
     }
 
-    void recordDelay(Operation write, long delayNanos) {
-        metrics.recordLockDelay(delayNanos);
-        if (delayNanos > Locking.MAX_DELAY.toNanos()) {
-            violations.addViolation(
-                    ViolationKind.LATE_DEFERRED_WRITE,
-                    () -> "key=%s, delay_ms=%d, limit_ms=%d, write=%s"
-                            .formatted(
-                                    worker.getKeys().formatKey(write.keyIndex()),
-                                    NANOSECONDS.toMillis(delayNanos),
-                                    Locking.MAX_DELAY.toMillis(),
-                                    write));
-        }
+    void recordDelay(Operation write, long minDelayNanos, long maxDelayNanos) {
+        metrics.recordLockDelay(maxDelayNanos);
+        KeySpace keys = worker.getKeys();
+        lockDeadlines.recordDelay(
+                minDelayNanos,
+                maxDelayNanos,
+                () -> "key=%s, write=%s".formatted(keys.formatKey(write.keyIndex()), write));
     }
 
     void watchArrival(Operation write, Runnable onArrival) {

@@ -2,7 +2,6 @@ package io.twinsite.bench.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.twinsite.bench.check.Violations;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.model.Site;
 import java.util.ArrayList;
@@ -21,12 +20,12 @@ final class WorkerLoad {
     private final List<SiteLoad> siteLoads = new ArrayList<>();
     private final CompletableFuture<LoadReport> report = new CompletableFuture<>();
 
-    WorkerLoad(Load load, Worker worker, Violations violations) {
+    WorkerLoad(Load load, Worker worker, LockDeadlineCheck lockDeadlines) {
         this.load = load;
         this.worker = worker;
         LoadShape shape = load.getShape();
         this.metrics = load.createMetrics();
-        this.warehouse = shape.locking == null ? null : new Warehouse(worker, shape.locking, metrics, violations);
+        this.warehouse = shape.locking == null ? null : new Warehouse(worker, shape.locking, metrics, lockDeadlines);
         for (Site site : shape.sites) {
             siteLoads.add(new SiteLoad(load, worker, site, metrics, warehouse));
         }

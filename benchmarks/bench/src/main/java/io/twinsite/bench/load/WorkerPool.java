@@ -34,11 +34,13 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     private final EventLoopGroup eventLoops;
+    private final ClusterFile cluster;
     private final Workload workload;
     private final List<Worker> workers = new ArrayList<>();
 
     public WorkerPool(ClusterFile cluster, Workload workload, int threadCount, History history) {
         this.eventLoops = KvClient.createEventLoops(threadCount);
+        this.cluster = cluster;
         this.workload = workload;
         var random = new SplittableRandom(workload.seed());
         try {
@@ -50,6 +52,10 @@ public final class WorkerPool implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    ClusterFile getCluster() {
+        return cluster;
     }
 
     public Workload getWorkload() {
