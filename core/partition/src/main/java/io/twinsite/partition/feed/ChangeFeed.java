@@ -1,5 +1,7 @@
 package io.twinsite.partition.feed;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.EncodedDocument;
@@ -41,6 +43,25 @@ public final class ChangeFeed {
         lastSequence = sequence;
         publishedSequence.setRelease(lastSequence);
         removedSequence = newRemovedSequence;
+    }
+
+    /** Writes a reference to the last change in this shard's ring, if it is retained. */
+    public void writeRingReference(ByteWriter writer) {
+        if (ring.isRetained(lastOffset)) {
+            writer.writeVarLong(lastOffset);
+            writer.writeLong(ring.computeChecksum(lastOffset, lastSequence));
+        }
+    }
+
+    /** Follows {@link #resetSequences}. Ignores a reference into another shard's ring, or into a part that was lost. */
+    public void readRingReference(ByteReader reader) {
+        if (reader.hasRemaining()) {
+            long offset = reader.readVarLong();
+            long checksum = ring.computeChecksum(offset, lastSequence);
+            if (checksum != ChangeRing.NO_RECORD && checksum == reader.readLong()) {
+                lastOffset = offset;
+            }
+        }
     }
 
     /** See {@link io.twinsite.partition.api.PartitionQueries#getChangeSequenceView}. */

@@ -1,12 +1,15 @@
 package io.twinsite.partition.feed;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.storage.RingContent;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * A circular buffer of one shard's recent changes, in which each record links to its partition's previous one.
@@ -14,18 +17,22 @@ import java.nio.ByteBuffer;
  * <p>Records are bytes, not objects, so retaining them costs the garbage collector nothing. An offset counts all bytes
  * ever written.
  */
-public final class ChangeRing {
+public final class ChangeRing implements RingContent {
     static final long NO_RECORD = -1;
 
-    private static final int MAX_RECORD_BYTES = 3 * Long.BYTES + 3 + Limits.MAX_KEY_BYTES;
+    private static final int HEAD_BYTES = 3 * Long.BYTES + 3;
+    private static final int MAX_RECORD_BYTES = HEAD_BYTES + Limits.MAX_KEY_BYTES;
     private static final Change.Kind[] KINDS = Change.Kind.values();
 
+    private final ClusterVersion clusterVersion;
     private final int capacityBytes;
-    // A record that starts before capacityBytes runs on into the padding instead of wrapping.
+    // A record that starts before capacityBytes runs on into the padding, of which the buffer's start gets a copy.
     private final ByteBuffer buffer;
+    private long restoredStartOffset;
     private long endOffset;
 
-    public ChangeRing(int capacityBytes) {
+    public ChangeRing(int capacityBytes, ClusterVersion clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.capacityBytes = capacityBytes;
         this.buffer = ByteBuffer.allocate(capacityBytes + MAX_RECORD_BYTES);
     }
@@ -43,11 +50,70 @@ public final class ChangeRing {
                 .put((byte) key.getBytes().length)
                 .put(key.getBytes());
         endOffset += buffer.position() - startPosition;
+        if (buffer.position() > capacityBytes) {
+            buffer.put(0, buffer, capacityBytes, buffer.position() - capacityBytes);
+        }
         return offset;
     }
 
+    @Override
+    public boolean isPersistent() {
+        return clusterVersion.isActive(ClusterVersion.V3);
+    }
+
+    @Override
+    public int getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    @Override
+    public long getStartOffset() {
+        return Math.max(restoredStartOffset, endOffset - capacityBytes);
+    }
+
+    @Override
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    @Override
+    public byte[] copyBytes(long fromOffset) {
+        byte[] bytes = new byte[(int) (endOffset - fromOffset)];
+        int firstLength =
+                Math.min(bytes.length, capacityBytes - seekRecord(fromOffset).position());
+        buffer.get(bytes, 0, firstLength).get(0, bytes, firstLength, bytes.length - firstLength);
+        return bytes;
+    }
+
+    @Override
+    public void restoreBytes(long offset, byte[] bytes) {
+        if (offset != endOffset) {
+            restoredStartOffset = offset;
+        }
+        int firstLength =
+                Math.min(bytes.length, capacityBytes - seekRecord(offset).position());
+        buffer.put(bytes, 0, firstLength).put(0, bytes, firstLength, bytes.length - firstLength);
+        buffer.put(capacityBytes, buffer, 0, MAX_RECORD_BYTES);
+        endOffset = offset + bytes.length;
+    }
+
+    /** Returns a checksum of {@code sequence} and the record at {@code offset}, or NO_RECORD unless it is retained. */
+    long computeChecksum(long offset, long sequence) {
+        if (!isRetained(offset)) {
+            return NO_RECORD;
+        }
+        int position = seekRecord(offset).position();
+        int sizeBytes = HEAD_BYTES + Byte.toUnsignedInt(buffer.get(position + HEAD_BYTES - 1));
+        if (sizeBytes > MAX_RECORD_BYTES || offset + sizeBytes > endOffset) {
+            return NO_RECORD;
+        }
+        var checksum = new CRC32C();
+        checksum.update(buffer.slice(position, sizeBytes));
+        return checksum.getValue() + (sequence << Integer.SIZE);
+    }
+
     boolean isRetained(long offset) {
-        return offset != NO_RECORD && endOffset - offset <= capacityBytes;
+        return offset >= getStartOffset();
     }
 
     long getPreviousOffset(long offset) {

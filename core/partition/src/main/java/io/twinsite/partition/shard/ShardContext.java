@@ -82,7 +82,8 @@ public final class ShardContext {
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
         this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
-        this.changeRing = new ChangeRing(settings.changeFeedBytes());
+        this.changeRing = new ChangeRing(settings.changeFeedBytes(), clusterVersion);
+        storage.attachRing(changeRing);
     }
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */

@@ -2,6 +2,7 @@ package io.twinsite.partition.state;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
@@ -77,6 +78,7 @@ public final class AppliedState {
         changeEpochs.readFrom(reader);
         conflictEpochs.readFrom(reader);
         changeFeed.resetSequences(header.getValue(HeaderField.CHANGE_SEQUENCE), removedSequence);
+        changeFeed.readRingReference(reader);
         clock.resetReading(Long.MAX_VALUE);
     }
 
@@ -177,9 +179,11 @@ public final class AppliedState {
         EntryCodec.writeEntry(
                 context.getClusterVersion().getActiveVersion(), new PartitionHeader(), header, List.of(), writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
-        if (header.getValue(HeaderField.FEED_EPOCH_ID) != 0) {
+        if (header.getValue(HeaderField.FEED_EPOCH_ID) != 0
+                || context.getClusterVersion().isActive(ClusterVersion.V3)) {
             changeEpochs.writeTo(writer);
             conflictEpochs.writeTo(writer);
+            changeFeed.writeRingReference(writer);
         }
         return writer.toByteArray();
     }

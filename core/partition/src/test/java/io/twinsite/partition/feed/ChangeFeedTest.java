@@ -41,7 +41,6 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "changes after a restart")
     void retainsRecentChangesAcrossRestart() {
         east.putDocument(KEY, "a");
         var cursor = east.getQueries().getEndCursor();
@@ -53,6 +52,23 @@ class ChangeFeedTest {
 
         assertThat(east.getQueries().readChanges(cursor, 10).changes())
                 .as("changes after a restart")
+                .extracting(Change::kind)
+                .containsExactly(Change.Kind.DELETE, Change.Kind.PUT);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "changes after a snapshot")
+    void retainsRecentChangesAtReplicaFromSnapshot() {
+        east.putDocument(KEY, "a");
+        var cursor = east.getQueries().getEndCursor();
+        east.deleteDocument(KEY);
+        east.putDocument(KEY, "b");
+
+        east.rebuildFollower();
+        east.failOver(0);
+
+        assertThat(east.getQueries().readChanges(cursor, 10).changes())
+                .as("changes after a snapshot")
                 .extracting(Change::kind)
                 .containsExactly(Change.Kind.DELETE, Change.Kind.PUT);
     }

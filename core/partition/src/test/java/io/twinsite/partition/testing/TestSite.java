@@ -149,6 +149,10 @@ public final class TestSite {
         return leader.context;
     }
 
+    public MemoryEngine getEngine() {
+        return leader.engine;
+    }
+
     public MemoryKeyValueStore getKeyValueStore() {
         return leader.engine.getStore();
     }

@@ -4,13 +4,17 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What an engine keeps across restarts. {@code store} stands for RocksDB. */
-public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store) {
+public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store, MemoryDisk ringDisk) {
+    public EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store) {
+        this(segmentDisk, store, new MemoryDisk());
+    }
+
     public static EngineDisks createEmpty() {
         return new EngineDisks(new MemoryDisk(), new MemoryKeyValueStore());
     }
 
     public EngineDisks copyAfterPowerLoss(RandomGenerator random) {
-        return new EngineDisks(segmentDisk.copyAfterPowerLoss(random), store.copyStore());
+        return new EngineDisks(segmentDisk.copyAfterPowerLoss(random), store.copyStore(), ringDisk.copyDisk());
     }
 
     /** Puts the segments and the store on one file system, whose free space {@code freeBytes} returns. */

@@ -19,21 +19,25 @@ import java.util.List;
 public final class MemoryEngine implements StorageEngine {
     private final EngineOptions options;
     private final MemoryKeyValueStore store;
+    private final MemoryDisk ringDisk;
     private final List<ShardStorage> shards = new ArrayList<>();
     private final List<Runnable> stalledFlushes = new ArrayList<>();
     private boolean isFlushStalled;
 
     public MemoryEngine(EngineOptions options) {
-        this(options, new MemoryKeyValueStore());
+        this(options, new MemoryKeyValueStore(), new MemoryDisk());
     }
 
-    private MemoryEngine(EngineOptions options, MemoryKeyValueStore store) {
+    private MemoryEngine(EngineOptions options, MemoryKeyValueStore store, MemoryDisk ringDisk) {
         this.options = options;
         this.store = store;
+        this.ringDisk = ringDisk;
         var snapshotFiles = new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
-            shards.add(new BufferedShard(
-                    shardIndex, options, store, KeyValueDocuments::new, this::executeFlush, snapshotFiles));
+            var shard = new BufferedShard(
+                    shardIndex, options, store, KeyValueDocuments::new, this::executeFlush, snapshotFiles);
+            shard.setRingDisk(ringDisk);
+            shards.add(shard);
         }
     }
 
@@ -44,6 +48,10 @@ public final class MemoryEngine implements StorageEngine {
 
     public MemoryKeyValueStore getStore() {
         return store;
+    }
+
+    public MemoryDisk getRingDisk() {
+        return ringDisk;
     }
 
     public PartitionStorage getPartition(int partition) {
@@ -74,7 +82,7 @@ public final class MemoryEngine implements StorageEngine {
 
     /** Like {@link #copyDurableState()}, but reopens the copy with {@code newOptions}. */
     public MemoryEngine copyDurableState(EngineOptions newOptions) {
-        return new MemoryEngine(newOptions, store.copyStore());
+        return new MemoryEngine(newOptions, store.copyStore(), ringDisk.copyDisk());
     }
 
     @Override

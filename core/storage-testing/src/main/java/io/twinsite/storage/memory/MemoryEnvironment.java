@@ -132,6 +132,11 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         return disks.segmentDisk();
     }
 
+    @Override
+    public SegmentDisk openRingDisk() {
+        return disks.ringDisk();
+    }
+
     /** Makes the scrub keep its progress in the real {@code file}. Call it before opening the engine. */
     public void setScrubProgressFile(Path file) {
         scrubProgressFile = file;

@@ -3,11 +3,13 @@ package io.twinsite.storage.engine;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ReadScope;
+import io.twinsite.storage.RingContent;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StagedSnapshot;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueStore;
+import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SnapshotFiles;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +46,8 @@ public final class BufferedShard implements ShardStorage {
     private final List<Runnable> nextFlushCallbacks = new ArrayList<>();
 
     private final SortedMap<Integer, String> damageByPartition = new TreeMap<>();
+    private @Nullable SegmentDisk ringDisk;
+    private @Nullable RingFile ringFile;
     private @Nullable Flush runningFlush;
     private boolean isDirty;
     private boolean isFlushRequested;
@@ -96,6 +100,18 @@ public final class BufferedShard implements ShardStorage {
         // Damage that is already known must not make a partition dirty, which would overwrite its stored state.
         store.getDamage().drainDamage(this::hasPartition, (cause, partition) -> addDamage(partition, cause));
         partitions.forEach(BufferedPartition::loadState);
+    }
+
+    /** Sets the directory for {@link #attachRing}, which otherwise does nothing. */
+    public void setRingDisk(SegmentDisk ringDisk) {
+        this.ringDisk = ringDisk;
+    }
+
+    @Override
+    public void attachRing(RingContent ring) {
+        if (ringDisk != null) {
+            ringFile = new RingFile(ringDisk, shardIndex + ".changes", ring);
+        }
     }
 
     @Override
@@ -246,6 +262,9 @@ public final class BufferedShard implements ShardStorage {
         flush.frozenPartitionCount = endIndex;
         if (endIndex == partitions.size()) {
             backend.freezeChanges(flush.changes, () -> flush.isUrgent);
+            if (ringFile != null) {
+                ringFile.freezeChanges(flush.changes);
+            }
             flush.commit = CompletableFuture.runAsync(() -> commitChanges(flush.changes), flushExecutor);
         }
     }

@@ -15,6 +15,9 @@ public interface EngineEnvironment {
 
     SegmentDisk openSegmentDisk();
 
+    /** Returns the directory of the shards' {@linkplain io.twinsite.storage.RingContent rings}. */
+    SegmentDisk openRingDisk();
+
     EngineClock getClock();
 
     /** Returns the tracker of the scrub of the segments. */

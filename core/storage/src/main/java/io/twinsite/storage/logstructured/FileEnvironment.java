@@ -62,6 +62,11 @@ final class FileEnvironment implements EngineEnvironment {
     }
 
     @Override
+    public SegmentDisk openRingDisk() {
+        return new SegmentDirectory(directory.resolve("changes"));
+    }
+
+    @Override
     public ScrubTracker createScrubTracker() {
         return new ScrubTracker(getClock(), directory.resolve("segments.scrub"));
     }

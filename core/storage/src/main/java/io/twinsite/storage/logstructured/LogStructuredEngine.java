@@ -138,6 +138,7 @@ public final class LogStructuredEngine implements StorageEngine {
                 epochs,
                 new GarbageCollector(
                         segments, indexes, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
+        SegmentDisk ringDisk = environment.openRingDisk();
         var storeThreads = environment.createExecutor("engine-store-read", STORE_READ_THREAD_COUNT);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             var readScope = new ReadScope();
@@ -148,7 +149,7 @@ public final class LogStructuredEngine implements StorageEngine {
                     addResource(new SegmentAppender(segments, segmentBytes)),
                     addResource(new CacheSlots(slotCount)),
                     readScope);
-            shards.add(new BufferedShard(
+            var shard = new BufferedShard(
                     shardIndex,
                     options,
                     store,
@@ -156,7 +157,9 @@ public final class LogStructuredEngine implements StorageEngine {
                     environment.createExecutor("engine-flush-" + shardIndex, 1),
                     snapshotFiles,
                     readScope,
-                    storeThreads));
+                    storeThreads);
+            shard.setRingDisk(ringDisk);
+            shards.add(shard);
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
         return shared.garbageCollector();
