@@ -9,3 +9,15 @@ Still open: such a backlog can miss the 10 s deadline, and local writes that joi
 would delay the partition's other keys instead.
 
 Tests: `QueueAdmissionTest.admitsShortQueueBesideBacklogOfAnySize`, and `admitsLocalWriteBehindReplicatedBacklog`, which is expected to fail.
+
+## Why it stays open
+
+A replicated write's verdict depends on whether the holder writes, so none can be resolved before the release. Each then needs its own
+conflict record or change, at about 12 µs, and nothing bounds their number.
+
+| Option | Fault |
+|---|---|
+| Hold the stream at the locked document | Other keys wait, and the write lands no sooner |
+| Resolve only the last of a document's writes | The others lose to a holder without a record |
+| Admit local writes whatever the backlog | They would be accepted and late; the contract allows a refusal under overload |
+| Write tentative conflict records while the lock is held | Could work, but every reader, purge and repair of the log would have to know them. Not tried |
