@@ -26,6 +26,9 @@ final class DeferredWriteCodec {
     private static final int LOCAL_INCREMENT = 7;
     private static final int LOCAL_CLEARING_EDIT = 8;
 
+    /** Is never true. It has the form of a lock token, and no release queues a client's write that has one. */
+    private static final Condition WRAPPER_CONDITION = Condition.ofCas(Long.MIN_VALUE);
+
     // An element's index is its code in the disk format.
     private static final List<Condition.Kind> CONDITION_KINDS =
             List.of(Condition.Kind.NONE, Condition.Kind.ABSENT, Condition.Kind.EXISTS, Condition.Kind.CAS);
@@ -76,7 +79,23 @@ final class DeferredWriteCodec {
         return writer.toByteArray();
     }
 
+    /** Encodes a write that cluster version 1 has no code for, as the body of a put whose condition is false. */
+    static byte[] encodeWrappedValue(DeferredWrite.Local local) {
+        var wrapper = new Request.Write(local.write().key(), new Update.Put(0, encodeValue(local)), WRAPPER_CONDITION);
+        return encodeValue(new DeferredWrite.Local(wrapper, local.arrivalTimestamp(), null, 0));
+    }
+
     static DeferredWrite decodeValue(Key key, byte[] value) {
+        var deferred = decodeEntry(key, value);
+        while (deferred instanceof DeferredWrite.Local local
+                && local.write().update() instanceof Update.Put put
+                && local.write().condition().equals(WRAPPER_CONDITION)) {
+            deferred = decodeEntry(key, put.body());
+        }
+        return deferred;
+    }
+
+    private static DeferredWrite decodeEntry(Key key, byte[] value) {
         var reader = new ByteReader(value);
         int code = reader.readByte();
         if (code == REPLICATED) {

@@ -80,9 +80,13 @@ final class WriteQueue {
             @Nullable Consumer<Response> callback) {
         boolean needsVersion2 = request.update() instanceof Update.Transform
                 || (request.update() instanceof Update.Edit edit && edit.flags() != null);
-        if (needsVersion2 && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+        boolean isWrapped =
+                needsVersion2 && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
+        // A leader of release 0.1 drops a wrapped write, so its client must get an ambiguous answer at a failover.
+        if (isWrapped && callback == null) {
             return new Response.Failure(
-                    ErrorCode.OVERLOADED, "the document is locked, and queueing this write needs cluster_version=2");
+                    ErrorCode.OVERLOADED,
+                    "the document is locked, and answering this write before it lands needs cluster_version=2");
         }
         int chargedBytes = rewriteCosts.estimatePatchBytes(request, transformer);
         int rewriteBytes = rewriteCosts.estimateRewriteBytes(request, current, transformer);
@@ -92,7 +96,7 @@ final class WriteQueue {
                 arrivalTimestamp,
                 callback != null && waiters.areAddressesStored() ? address : null,
                 chargedBytes);
-        byte[] value = DeferredWriteCodec.encodeValue(write);
+        byte[] value = isWrapped ? DeferredWriteCodec.encodeWrappedValue(write) : DeferredWriteCodec.encodeValue(write);
         var refusal = resourceLimits.checkDeferral(
                 lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes + rewriteBytes);
         if (refusal != null) {

@@ -4,6 +4,7 @@ import static io.twinsite.partition.testing.Requests.createDelete;
 import static io.twinsite.partition.testing.Requests.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ByteReader;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -13,8 +14,8 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.state.Table;
 import io.twinsite.partition.testing.TestSite;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 /** A lock and its queue outlive the activation of cluster version 2. */
 class LockUpgradeTest {
     private static final Key KEY = Key.of("pallet-7");
+    private static final Update EDIT_WITH_FLAGS =
+            new Update.Edit(List.of(AttributeEdit.ofUpsert("carrier", "1")), new byte[1], false, 7);
 
     private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V1);
     private final TestSite east = new TestSite(Site.EAST, TestSite.SETTINGS, clusterVersion);
@@ -35,7 +38,6 @@ class LockUpgradeTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "needs cluster_version=2")
     void delaysIncrementBeforeTheUpgrade() {
         var counter = Key.of("counter");
         east.putDocument(counter, "0");
@@ -48,12 +50,49 @@ class LockUpgradeTest {
     }
 
     @Test
-    void queuesNoEditWithFlagsBeforeTheUpgrade() {
-        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("carrier", "1")), new byte[1], false, 7);
+    void acknowledgesNoQueuedEditWithFlagsBeforeTheUpgrade() {
+        var write = new Request.Write(KEY, EDIT_WITH_FLAGS, Condition.NONE, /* replyWhenQueued= */ true);
 
-        assertThat(east.executeRequest(new Request.Write(KEY, edit, Condition.NONE))
-                        .getErrorCode())
-                .isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(east.executeRequest(write).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void storesEditWithFlagsAsVersion1PutWithFalseCondition() {
+        east.executeRequest(new Request.Write(KEY, EDIT_WITH_FLAGS, Condition.NONE));
+
+        var queues = east.getContext().getStorage().getPartition(0).getTable(Table.QUEUES.getId());
+        var reader = new ByteReader(
+                queues.scanRecords(new byte[0], null, 1, 1).getFirst().value());
+        assertThat(reader.readByte()).as("code of a put").isEqualTo(2);
+        assertThat(reader.readInt()).as("flags").isZero();
+        assertThat(reader.readBytes()).as("body").isNotEmpty();
+        assertThat(reader.readByte()).as("code of a CAS condition").isEqualTo(3);
+        assertThat(reader.readVarLong()).as("CAS").isNegative();
+        assertThat(reader.readLong()).as("arrival timestamp").isPositive();
+        assertThat(reader.hasRemaining()).isFalse();
+    }
+
+    @Test
+    void appliesEditWithFlagsAfterUpgradeAndFailover() {
+        east.executeRequest(new Request.Write(KEY, EDIT_WITH_FLAGS, Condition.NONE));
+        upgradeAndFailOver();
+
+        east.executeRequest(new Request.Unlock(KEY, oldToken));
+
+        assertThat(east.getDocument(KEY).document().content().flags()).isEqualTo(7);
+    }
+
+    @Test
+    void logsIncrementThatLosesToHolderBeforeTheUpgrade() {
+        var counter = Key.of("counter");
+        east.putDocument(counter, "0");
+        long token = east.lockDocument(counter);
+        east.executeRequest(new Request.Write(counter, new Update.Increment(1, false, 0), Condition.NONE));
+
+        east.executeRequest(createPut(counter, "5", Condition.ofCas(token)));
+
+        assertThat(east.getBody(counter)).isEqualTo("5");
+        assertThat(east.listConflicts()).hasSize(1);
     }
 
     @Test

@@ -1,0 +1,11 @@
+# Counters and path edits of a locked document were refused at cluster version 1
+
+**Found by** an independent test of the upgrade.
+
+**Symptom.** During an upgrade from 0.1, and at a site that serves alone, they got a retryable refusal while the lock was held. Re-locking starved them.
+
+**Cause.** A leader of release 0.1 cannot decode their queue entries.
+
+**Fix.** At version 1 the entry is stored as the body of a put whose CAS condition is never true. This release unwraps it; an earlier leader takes it for a failed write. Its client has then had an ambiguous answer, as for every queued write at a failover at that version. A write that asks for 202 is still refused, because that answer promises an effect.
+
+**Tests.** `LockUpgradeTest`.
