@@ -36,7 +36,13 @@ public final class LockManager {
         services.partitionClock()
                 .setReturnListener(timestamp -> locks.values().forEach(lock -> lock.capArrivalTimes(timestamp)));
         if (state.getValue(HeaderField.LOCK_COUNT) > 0 || state.getValue(HeaderField.DEFERRED_COUNT) > 0) {
-            loadLocks();
+            try {
+                loadLocks();
+            } catch (RuntimeException failure) {
+                // The loaded locks count against the shard's limits.
+                close();
+                throw failure;
+            }
         }
     }
 
@@ -108,7 +114,10 @@ public final class LockManager {
     public void lockDocument(Request.Lock request, Consumer<Response> callback) {
         var key = request.key();
         var lock = findLock(key);
-        if (lock == null && services.documents().getMetadata(key).deleted()) {
+        var refusal = lock == null ? state.getContext().getResourceLimits().checkLock() : null;
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (lock == null && services.documents().getMetadata(key).deleted()) {
             replies.sendResult(callback, Failures.ofNotFound(key));
         } else if (lock != null && (lock.isLocked() || lock.isLockQueued())) {
             replies.sendResult(callback, Failures.ofLocked(key));
@@ -148,6 +157,7 @@ public final class LockManager {
     /** Answers the waiting clients at the end of the leadership. */
     public void close() {
         locks.values().forEach(DocumentLock::close);
+        state.getContext().getResourceLimits().addLocks(-locks.size());
         locks.clear();
     }
 
@@ -218,9 +228,16 @@ public final class LockManager {
     }
 
     private DocumentLock addLock(Key key, LockRecord lockRecord) {
-        var lock = new DocumentLock(services, key, lockRecord, () -> locks.remove(key));
+        var lock = new DocumentLock(services, key, lockRecord, () -> removeLock(key));
         locks.put(key, lock);
+        state.getContext().getResourceLimits().addLocks(1);
         return lock;
+    }
+
+    private void removeLock(Key key) {
+        if (locks.remove(key) != null) {
+            state.getContext().getResourceLimits().addLocks(-1);
+        }
     }
 
     private void loadLocks() {

@@ -17,6 +17,9 @@ public final class ResourceLimits {
     /** A partition that is flooded or does not commit leaves the rest to the others. */
     public static final int MAX_ACTIVE_REQUESTS_PER_PARTITION = 4096;
 
+    /** Each document that is locked or has a queue takes about 1 KB of its leader's heap. */
+    public static final int MAX_LOCK_COUNT = 200_000;
+
     /** A loser of a few bytes may copy a winner of 20 MiB, which no limit on requests or frames accounts for. */
     private static final long MAX_PENDING_WINNER_BYTES = 8 << 20;
 
@@ -32,6 +35,7 @@ public final class ResourceLimits {
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
+    private int lockCount;
 
     ResourceLimits(StoreSettings settings, ShardStorage storage) {
         this.settings = settings;
@@ -80,6 +84,11 @@ public final class ResourceLimits {
 
     public void addDeferredReplies(int deltaCount) {
         deferredReplyCount += deltaCount;
+    }
+
+    /** Counts the led documents that are locked or have a queue. */
+    public void addLocks(int deltaCount) {
+        lockCount += deltaCount;
     }
 
     /** Returns whether another request may start now. */
@@ -140,6 +149,14 @@ public final class ResourceLimits {
                 ? null
                 : refuseOverload("too many writes wait for locks: deferred_replies=%d, limit=%d"
                         .formatted(deferredReplyCount, settings.maxDeferredReplies()));
+    }
+
+    /** Checks a lock request for a document that has neither a lock nor a queue. */
+    public @Nullable Failure checkLock() {
+        return lockCount < MAX_LOCK_COUNT
+                ? null
+                : refuseOverload(
+                        "too many documents are locked: lock_count=%d, limit=%d".formatted(lockCount, MAX_LOCK_COUNT));
     }
 
     private static Failure refuseOverload(String message) {
