@@ -52,8 +52,9 @@ final class LargeWriteRouter {
             holderQueue.submitRequest(request, callback);
         } else if (host.isReleaseByHolder(request)) {
             submitRelease(request, callback);
-        } else if (blockedKeyQueue.hasWaitingRequest(key)
-                || (host.isBlocked(key) && !pacedQueue.hasWaitingRequest(key))) {
+        } else if (blockedKeyQueue.hasWaitingRequest(key) || host.isBlocked(key)) {
+            // Requests that arrived before the lock was granted may still wait behind other keys' pauses.
+            pacedQueue.flushKey(key);
             blockedKeyQueue.submitRequest(request, callback);
         } else {
             pacedQueue.submitRequest(request, callback);

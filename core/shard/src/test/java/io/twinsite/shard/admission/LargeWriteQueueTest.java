@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class LargeWriteQueueTest implements LargeWriteQueue.Host {
+class LargeWriteQueueTest implements LargeWriteRouter.Host {
     private static final byte[] LARGE_BODY = new byte[Limits.MAX_BODY_BYTES];
     private static final long COMMIT_NANOS = 1_000;
     private static final int SHARD_COUNT = 2;
@@ -27,6 +27,7 @@ class LargeWriteQueueTest implements LargeWriteQueue.Host {
     private final List<Long> pausesNanos = new ArrayList<>();
     private final ArrayDeque<Runnable> commitActions = new ArrayDeque<>();
     private final ArrayDeque<Runnable> scans = new ArrayDeque<>();
+    private final List<Key> lockedKeys = new ArrayList<>();
     private long nowNanos;
 
     @Test
@@ -89,6 +90,20 @@ class LargeWriteQueueTest implements LargeWriteQueue.Host {
         assertThat(startedRequests).containsExactly(otherKey, first, sameKey, second);
     }
 
+    @Test
+    void startsWriteToLockedKeyWhoseEarlierWriteWaitsBehindOtherKeys() {
+        var router = new LargeWriteRouter(this, SHARD_COUNT);
+        var otherKey = new Request.Write(Key.of("other"), new Update.Put(0, LARGE_BODY), Condition.NONE);
+        var earlier = new Request.Write(Key.of("locked"), new Update.Put(0, LARGE_BODY), Condition.NONE);
+        var later = new Request.Write(Key.of("locked"), new Update.Delete(), Condition.NONE);
+        List.of(otherKey, otherKey, earlier).forEach(write -> router.submitRequest(write, responses::add));
+        lockedKeys.add(later.key());
+
+        router.submitRequest(later, responses::add);
+
+        assertThat(startedRequests).containsExactly(otherKey, earlier, later);
+    }
+
     private Request submitPatch(String key) {
         var edits = List.of(new BodyEdit(BodyEdit.Operation.REMOVE, "dock", new byte[0], false));
         var request = new Request.Write(Key.of(key), new Update.Patch(List.of(), edits), Condition.EXISTS);
@@ -110,6 +125,16 @@ class LargeWriteQueueTest implements LargeWriteQueue.Host {
     @Override
     public void submitRequest(Request request, Consumer<Response> callback) {
         startedRequests.add(request);
+    }
+
+    @Override
+    public boolean isReleaseByHolder(Request request) {
+        return false;
+    }
+
+    @Override
+    public boolean isBlocked(Key key) {
+        return lockedKeys.contains(key);
     }
 
     @Override
