@@ -26,6 +26,7 @@ import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.shard.admission.AdmissionController;
 import io.twinsite.shard.clock.ClockExchange;
+import io.twinsite.shard.clock.RemoteClockProber;
 import io.twinsite.shard.clock.SiteClock;
 import io.twinsite.shard.handover.HandoverLeases;
 import io.twinsite.shard.handover.ReplyForwarder;
@@ -80,6 +81,7 @@ public final class Shard implements AutoCloseable {
     private final SiteClock siteClock;
     private final ClockExchange clockExchange;
     private final ProgressExchange progressExchange;
+    private final RemoteClockProber clockProber;
     private final NodeHealth health;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
@@ -119,6 +121,8 @@ public final class Shard implements AutoCloseable {
                 environment.clusterVersion(),
                 this::onMutationsCommitted);
         storeContext.setSiteTime(siteClock);
+        clockProber = new RemoteClockProber(
+                settings.self(), clock, peerShards, environment.clusterVersion(), storeContext.getRemoteClocks());
         storeContext.getBacklogBudget().setNodeUsedBytes(environment.backlogBytes());
         scheduler = storeContext.getScheduler();
         replicator = new Replicator(
@@ -194,6 +198,7 @@ public final class Shard implements AutoCloseable {
     public void setMembers(List<NodeId> members) {
         announcer.setMembers(members);
         clockExchange.setMembers(members);
+        clockProber.setMembers(members);
         siteSpace.setMembers(members);
         handoverLeases.setMembers(members);
         progressExchange.setMembers(members);
@@ -243,6 +248,8 @@ public final class Shard implements AutoCloseable {
             var announcement = Announcement.decode(Arrays.copyOf(buffer, length), partitions.length);
             announcer.receiveAnnouncement(sender, announcement.retainPartitions(id));
             siteClock.recordWallClock(sender, announcement.wallMillis());
+        } else if (kind == FrameKind.MONOTONIC_TIME && !isSameSite) {
+            clockProber.receiveFrame(sender, Arrays.copyOf(buffer, length));
         } else if (kind == FrameKind.RUNNING_TIME && isSameSite) {
             clockExchange.receiveRunningTime(sender, Arrays.copyOf(buffer, length));
         } else {
@@ -269,6 +276,7 @@ public final class Shard implements AutoCloseable {
             replicator.recordPeerSiteFrame();
         }
         clockExchange.sendRunningTime(peer);
+        clockProber.sendRequest(peer);
         handoverLeases.onPeerConnected(peer);
         announcer.sendAnnouncement(peer);
     }
@@ -289,6 +297,7 @@ public final class Shard implements AutoCloseable {
     /** Advances timers. Call it every {@link #TICK_INTERVAL_MILLIS}. */
     public void tick() {
         clockExchange.tick();
+        clockProber.tick();
         if (getIndex() == 0) {
             boolean isClockSkewed = Math.abs(getClockSkewMillis())
                     > settings.store().clockSkewBound().toMillis();

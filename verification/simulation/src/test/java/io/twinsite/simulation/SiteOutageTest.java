@@ -49,23 +49,63 @@ class SiteOutageTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "deferred writes 10 s after the partition's return")
     void appliesDeferredWriteIfLockExpiredDuringPowerLoss() {
-        scenario.putDocument(EAST, 0);
-        scenario.waitUntilQuiescent();
-        scenario.executeRequest(EAST, new Request.Lock(ScenarioCluster.createKey(0), 30_000));
-        scenario.putDocument(WEST, 0);
-        scenario.waitUntil(() -> countDeferredWrites() == 1);
+        deferWriteBehindLock();
 
-        eastNodes.forEach(SimulatedNode::cutPower);
-        cluster.getScheduler().runFor(Duration.ofSeconds(40));
-        eastNodes.forEach(SimulatedNode::startProcess);
-        scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
+        cutPowerFor(Duration.ofSeconds(40));
         cluster.getScheduler().runFor(Duration.ofSeconds(10));
 
         assertThat(countDeferredWrites())
                 .as("deferred writes 10 s after the partition's return")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "deferred writes without the link")
+    void appliesDeferredWriteIfLockExpiredDuringPowerLossWithoutLink() {
+        deferWriteBehindLock();
+        var _ = scenario.cutLink();
+
+        cutPowerFor(Duration.ofSeconds(40));
+        cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+        assertThat(countDeferredWrites()).as("deferred writes without the link").isZero();
+    }
+
+    @Test
+    void keepsLockForItsDurationIfAllClocksStepDuringPowerLoss() {
+        var scheduler = cluster.getScheduler();
+        long expiryNanos = deferWriteBehindLock() + Duration.ofSeconds(30).toNanos();
+        cluster.getNodes().forEach(node -> node.stepClock(Duration.ofHours(1).toNanos()));
+
+        cutPowerFor(Duration.ofSeconds(15));
+
+        scheduler.runFor(Duration.ofNanos(expiryNanos - scheduler.getNowNanos()));
+        assertThat(countDeferredWrites())
+                .as("deferred writes at the lock's expiry")
+                .isOne();
+        scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(countDeferredWrites())
+                .as("deferred writes 10 s after the lock's expiry")
+                .isZero();
+    }
+
+    /** Returns the time of the lock request. */
+    private long deferWriteBehindLock() {
+        scenario.putDocument(EAST, 0);
+        scenario.waitUntilQuiescent();
+        long requestNanos = cluster.getScheduler().getNowNanos();
+        scenario.executeRequest(EAST, new Request.Lock(ScenarioCluster.createKey(0), 30_000));
+        scenario.putDocument(WEST, 0);
+        scenario.waitUntil(() -> countDeferredWrites() == 1);
+        return requestNanos;
+    }
+
+    private void cutPowerFor(Duration downtime) {
+        eastNodes.forEach(SimulatedNode::cutPower);
+        cluster.getScheduler().runFor(downtime);
+        eastNodes.forEach(SimulatedNode::startProcess);
+        scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
     }
 
     private long countDeferredWrites() {

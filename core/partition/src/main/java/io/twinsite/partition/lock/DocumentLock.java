@@ -39,6 +39,8 @@ final class DocumentLock {
 
     private static final int MIN_LARGE_WRITE_BYTES = 16 << 10;
 
+    private static final long REMOTE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final LockServices services;
     private final LeaderState state;
     private final LeaderClock clock;
@@ -120,6 +122,7 @@ final class DocumentLock {
     void resume() {
         if (isLocked()) {
             startExpiryTimer();
+            expireByRemoteClock(lockRecord.token);
         } else {
             drainTask.start();
         }
@@ -127,8 +130,7 @@ final class DocumentLock {
 
     void expireIfDue() {
         if (isLocked() && clock.getNanos() >= lockRecord.expiryNanos) {
-            state.getContext().countEvent(StoreCounter.LOCKS_EXPIRED);
-            releaseLock();
+            expireLock();
         }
     }
 
@@ -143,6 +145,7 @@ final class DocumentLock {
 
     void releaseLock() {
         lockRecord.token = LockRecord.NO_TOKEN;
+        lockRecord.remoteExpiry = null;
         state.getContext().getTimers().cancelTimer(expiryTimer);
         state.addValue(HeaderField.LOCK_COUNT, -1);
         saveRecord();
@@ -225,6 +228,29 @@ final class DocumentLock {
         expiryTimer = state.startTimer(lockRecord.expiryNanos - clock.getNanos(), this::expireIfDue);
         clock.startPeriodicLogging();
         queue.getWaiters().recordLockExpiry(lockRecord.expiryNanos);
+    }
+
+    /** The partition's clock omits the time for which no replica ran, which only an inherited lock can span. */
+    private void expireByRemoteClock(long token) {
+        var remoteExpiry = lockRecord.remoteExpiry;
+        if (remoteExpiry == null) {
+            return;
+        }
+        state.startTimer(REMOTE_CHECK_INTERVAL_NANOS, () -> {
+            if (!isHeldBy(token)) {
+                return;
+            }
+            if (state.getContext().getRemoteClocks().hasReached(remoteExpiry)) {
+                expireLock();
+            } else {
+                expireByRemoteClock(token);
+            }
+        });
+    }
+
+    private void expireLock() {
+        state.getContext().countEvent(StoreCounter.LOCKS_EXPIRED);
+        releaseLock();
     }
 
     private boolean canDrain() {
@@ -354,7 +380,11 @@ final class DocumentLock {
             return services.damageCheck().createFailure(key);
         }
         lockRecord.token = createToken();
-        lockRecord.expiryNanos = clock.logReading() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
+        long durationNanos = TimeUnit.MILLISECONDS.toNanos(durationMillis);
+        lockRecord.expiryNanos = clock.logReading() + durationNanos;
+        var context = state.getContext();
+        lockRecord.remoteExpiry =
+                context.getRemoteClocks().convertDeadline(context.getMonotonicNanos() + durationNanos);
         startExpiryTimer();
         state.addValue(HeaderField.LOCK_COUNT, 1);
         state.getContext().countEvent(StoreCounter.LOCKS_GRANTED);

@@ -6,6 +6,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.LockStatus;
+import io.twinsite.partition.shard.RemoteClocks;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Table;
 import java.util.Objects;
@@ -58,6 +59,9 @@ public final class LockRecord {
     /** The timestamp of the last entry that was logged as failed. The writes behind it must exceed it. */
     long reservedTimestamp;
 
+    /** The reading of a clock at the other site by which the lock has expired. From cluster version 3. */
+    RemoteClocks.@Nullable Reading remoteExpiry;
+
     /** Returns the committed record of {@code key}, or an empty one. */
     public static LockRecord readCommitted(AppliedState state, Key key) {
         byte[] value = state.getTable(Table.LOCKS).getRecord(key.getBytes());
@@ -95,6 +99,7 @@ public final class LockRecord {
             lockRecord.loserTimestamp = reader.readVarLong();
             lockRecord.reservedTimestamp = reader.readVarLong();
         }
+        lockRecord.remoteExpiry = reader.hasRemaining() ? RemoteClocks.Reading.readFrom(reader) : null;
         return lockRecord;
     }
 
@@ -114,7 +119,8 @@ public final class LockRecord {
             writer.writeVarLong(queuedBytes);
             writer.writeVarLong(deleteEndPosition);
         }
-        boolean hasSuffix = hasQueueSummary && (rewriteBytes | maxBodyBytes | loserTimestamp | reservedTimestamp) != 0;
+        boolean hasSuffix = remoteExpiry != null
+                || (hasQueueSummary && (rewriteBytes | maxBodyBytes | loserTimestamp | reservedTimestamp) != 0);
         if (holderWrite != null || arrivalCap != null || hasSuffix) {
             Objects.requireNonNullElse(holderWrite, HolderWrite.NONE).writeTo(writer);
         }
@@ -127,6 +133,9 @@ public final class LockRecord {
             writer.writeVarLong(attributeGrowthBytes);
             writer.writeVarLong(loserTimestamp);
             writer.writeVarLong(reservedTimestamp);
+        }
+        if (remoteExpiry != null) {
+            remoteExpiry.writeTo(writer);
         }
         return writer.toByteArray();
     }

@@ -51,7 +51,12 @@ public final class LeaderClock {
             return;
         }
         isTimerRunning = true;
-        state.startTimer(LOG_INTERVAL_NANOS, () -> {
+        // Brief leaderships must log too. After a restart, the previous leader's host may lead next, with an exact
+        // clock.
+        long ageNanos = state.getCommitted().getClock().isReadingRecovered()
+                ? 0
+                : getNanos() - state.getValue(HeaderField.ELAPSED_CLOCK);
+        state.startTimer(Math.clamp(LOG_INTERVAL_NANOS - ageNanos, 0, LOG_INTERVAL_NANOS), () -> {
             isTimerRunning = false;
             if (state.getValue(HeaderField.LOCK_COUNT) > 0) {
                 logReading();

@@ -47,6 +47,7 @@ public final class ShardContext {
     private final Budget fragmentBytes;
     private final Budget salvageSlots = new Budget(1);
     private final ChangeRing changeRing;
+    private final RemoteClocks remoteClocks = new RemoteClocks();
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
@@ -233,6 +234,10 @@ public final class ShardContext {
 
     public ChangeRing getChangeRing() {
         return changeRing;
+    }
+
+    public RemoteClocks getRemoteClocks() {
+        return remoteClocks;
     }
 
     public long getBootId() {

@@ -1,6 +1,7 @@
 package io.twinsite.partition.state;
 
 import io.twinsite.model.NodeClock;
+import io.twinsite.partition.shard.RemoteClocks;
 import io.twinsite.partition.shard.ShardContext;
 
 /**
@@ -10,15 +11,13 @@ import io.twinsite.partition.shard.ShardContext;
  * clock. Invariant: it is never ahead of the clock of the leader that logged the last reading, so it never shortens a lock.
  */
 public final class ReplicaClock {
-    /** Two machines' monotonic clocks differ in rate by less than this fraction. chrony slews by at most 1/12. */
-    private static final int MAX_DRIFT_DIVISOR = 10;
-
     private final ShardContext context;
     private final PartitionHeader header;
     private long readingNanos;
     private long readingIndex;
     private long leaderOffsetNanos;
     private long offsetNanos;
+    private boolean isReadingRecovered;
 
     ReplicaClock(ShardContext context, PartitionHeader header) {
         this.context = context;
@@ -36,9 +35,15 @@ public final class ReplicaClock {
 
     /** Counts the time since this process started, if the last reading was in the log up to {@code recoveredIndex}. */
     public void addProcessUptime(long recoveredIndex) {
-        if (readingIndex <= recoveredIndex) {
+        isReadingRecovered = readingIndex <= recoveredIndex;
+        if (isReadingRecovered) {
             offsetNanos = Math.max(offsetNanos, readingNanos - context.getProcessStartNanos());
         }
+    }
+
+    /** Returns whether the last reading predates this process, as of the last {@link #addProcessUptime}. */
+    public boolean isReadingRecovered() {
+        return isReadingRecovered;
     }
 
     /** Follows the header after the entry at {@code index} was applied. */
@@ -49,7 +54,7 @@ public final class ReplicaClock {
         }
         boolean isSameLeaderClock =
                 readingNanos > 0 && header.getValue(HeaderField.ELAPSED_CLOCK_OFFSET) == leaderOffsetNanos;
-        long earlierBoundNanos = offsetNanos - intervalNanos / MAX_DRIFT_DIVISOR;
+        long earlierBoundNanos = offsetNanos - intervalNanos / RemoteClocks.MAX_DRIFT_DIVISOR;
         resetReading(index);
         // A reading that waited for an election is a worse bound than the one before it.
         if (isSameLeaderClock) {

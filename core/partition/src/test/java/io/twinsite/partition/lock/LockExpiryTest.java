@@ -76,6 +76,20 @@ class LockExpiryTest {
         assertThat(getRemainingMillis()).isBetween(7_000L, 7_100L);
     }
 
+    @Test
+    void logsReadingsDuringLeadershipsShorterThanTheInterval() {
+        for (int count = 0; count < 20; count++) {
+            east.failOver(0);
+            east.runFor(Duration.ofMillis(500));
+        }
+        long remainingMillis = getRemainingMillis();
+
+        east.rebuildFollower();
+        east.failOver(0);
+
+        assertThat(getRemainingMillis()).isBetween(remainingMillis, remainingMillis + 1_100);
+    }
+
     private long getRemainingMillis() {
         return east.getQueries().getLockStatus(KEY).remainingMillis();
     }

@@ -18,7 +18,8 @@ public enum FrameKind {
     RUNNING_TIME(9),
     HEALTH_PROBE(30),
     PROGRESS_REQUEST(40),
-    PROGRESS_REPORT(41);
+    PROGRESS_REPORT(41),
+    MONOTONIC_TIME(42);
 
     private static final FrameKind[] KINDS = values();
 
