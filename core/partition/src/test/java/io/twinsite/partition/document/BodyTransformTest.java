@@ -212,14 +212,17 @@ class BodyTransformTest {
     }
 
     @Test
-    void queuesNoTransformBeforeClusterVersion2() {
+    void queuesTransformBeforeClusterVersion2() {
         var site = new TestSite(Site.EAST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V1));
         assertThat(getCounter(site.executeRequest(INCREMENT))).isEqualTo(10);
 
-        site.lockDocument(KEY);
+        long token = site.lockDocument(KEY);
+        var reply = site.executeRequest(INCREMENT);
+        assertThat(site.getDocument(KEY).queuedWriteCount()).isOne();
 
-        assertThat(site.executeRequest(INCREMENT).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(site.getDocument(KEY).queuedWriteCount()).isZero();
+        site.executeRequest(new Request.Unlock(KEY, token));
+
+        assertThat(getCounter(reply)).isEqualTo(12);
     }
 
     private List<Reply> submitPatches(int patchCount) {
