@@ -1041,6 +1041,7 @@ components:
         partition_count: { type: integer }
         changing_count: { type: integer, description: Partitions whose replicas or preferred leader are being changed now. }
         leaderless_count: { type: integer }
+        nodes_without_space: { type: array, items: { type: string }, description: Nodes whose disks have no room for another replica. }
         nodes:
           type: array
           items:

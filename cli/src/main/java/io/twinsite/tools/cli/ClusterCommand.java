@@ -74,7 +74,7 @@ final class ClusterCommand {
         }
     }
 
-    /** No replica moves for balance while its partition has an unreachable voter, so a settled site can be unbalanced. */
+    /** No replica moves for balance while its partition has an unreachable voter, or to a node without disk space, so a settled site can be unbalanced. */
     private static void requireShare(NodeName name, SitePlacement site) {
         int replicaCount = site.findNode(name.toString()).orElseThrow().replicaCount();
         var otherHolders = site.nodes().stream()
@@ -84,8 +84,13 @@ final class ClusterCommand {
                 .filter(node -> !node.reachable())
                 .map(SitePlacement.NodePlacement::name)
                 .toList();
-        if (!unreachableNodes.isEmpty()
-                && otherHolders.stream().allMatch(node -> node.replicaCount() > replicaCount + 1)) {
+        boolean lacksShare = otherHolders.stream().allMatch(node -> node.replicaCount() > replicaCount + 1);
+        if (lacksShare && site.nodesWithoutSpace().contains(name.toString())) {
+            throw new ToolException(
+                    "%s is admitted, and gets its share once its disk has more free space: replica_count=%d"
+                            .formatted(name, replicaCount));
+        }
+        if (lacksShare && !unreachableNodes.isEmpty()) {
             throw new ToolException(
                     "%s is admitted, and gets its share once the unreachable nodes return or are removed: replica_count=%d, unreachable_nodes=%s"
                             .formatted(name, replicaCount, unreachableNodes));

@@ -33,13 +33,23 @@ public final class Placements {
         SitePlacement site = readPlacement(client);
         for (int pollCount = 1; !isDone.test(site); pollCount++) {
             if (pollCount % POLLS_PER_PROGRESS_LINE == 0) {
-                Terminal.printDiagnostic("%s: %d partitions are changing, and %d have no leader."
-                        .formatted(describeSubject.apply(site), site.changingCount(), site.leaderlessCount()));
+                Terminal.printDiagnostic("%s: %d partitions are changing, and %d have no leader.%s"
+                        .formatted(
+                                describeSubject.apply(site),
+                                site.changingCount(),
+                                site.leaderlessCount(),
+                                describeMissingSpace(site)));
             }
             Polling.sleep(POLL_INTERVAL);
             site = readPlacement(client);
         }
         return site;
+    }
+
+    private static String describeMissingSpace(SitePlacement site) {
+        return site.nodesWithoutSpace().isEmpty()
+                ? ""
+                : " No disk space for more replicas on %s.".formatted(String.join(", ", site.nodesWithoutSpace()));
     }
 
     public static String describeNode(SitePlacement.NodePlacement node) {

@@ -55,6 +55,12 @@ final class FollowerProgress {
 
     private boolean isAdmissionSent;
 
+    /** When the barrier's commit is overdue, or {@link Long#MAX_VALUE} once a confirmation was requested instead. */
+    private long barrierDeadlineMillis;
+
+    /** The barrier after whose append both other voters have confirmed the leadership. */
+    private long confirmedBarrierIndex;
+
     /** Whether the snapshot replaces damaged state, so that an acknowledgement does not make it unnecessary. */
     private boolean isRepairing;
 
@@ -122,6 +128,25 @@ final class FollowerProgress {
     void setBarrierIndex(long index) {
         barrierIndex = index;
         isAdmissionSent = false;
+        barrierDeadlineMillis = shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
+    }
+
+    /**
+     * Admits the replica by a read-index round if its barrier does not commit, as when the third voter's disk is full.
+     * That round also proves that no replica had a higher term at this one's boot, and needs no disk space.
+     */
+    void confirmOverdueBarrier(ReadIndexQueue reads) {
+        long index = barrierIndex;
+        if (index > replica.getCommitIndex()
+                && shard.getNowMillis() >= barrierDeadlineMillis
+                && replica.getMemberships().hasOnlyThreeCandidates(replica.getTerm())) {
+            barrierDeadlineMillis = Long.MAX_VALUE;
+            reads.addRequest(0, isConfirmed -> {
+                if (isConfirmed && replica.getMemberships().hasOnlyThreeCandidates(replica.getTerm())) {
+                    confirmedBarrierIndex = index;
+                }
+            });
+        }
     }
 
     /** Returns the highest index that may leave the cache without costing this replica a read from the log store. */
@@ -245,7 +270,9 @@ final class FollowerProgress {
         if (state != State.SNAPSHOTTING) {
             sendAppends();
         }
-        if (barrierIndex != 0 && !isAdmissionSent && Math.min(matchIndex, replica.getCommitIndex()) >= barrierIndex) {
+        if (barrierIndex != 0
+                && !isAdmissionSent
+                && Math.min(matchIndex, Math.max(replica.getCommitIndex(), confirmedBarrierIndex)) >= barrierIndex) {
             isAdmissionSent = true;
             replica.send(peer, new Admission(barrierIndex));
         }

@@ -159,6 +159,9 @@ final class Leader {
 
     /** Runs the timers, and returns whether anything is outstanding. */
     boolean tick() {
+        for (FollowerProgress voter : followers.getVoters()) {
+            voter.confirmOverdueBarrier(reads);
+        }
         if (!reads.isEmpty() && shard.getNowMillis() >= readRetryMillis) {
             startReadRound();
         }

@@ -37,6 +37,19 @@ record MembershipHistory(MembershipRecord committed, List<MembershipRecord> pend
         return committed.membership().isMember(nodeId) || getAllMembers().contains(nodeId);
     }
 
+    /**
+     * Returns whether three voters are the only replicas that can have campaigned, as the leader of {@code term} knows.
+     * A learner can hold a promotion that the leader lacks, unless that leader added it.
+     */
+    boolean hasOnlyThreeCandidates(long term) {
+        Membership membership = committed.membership();
+        return membership.voters().size() == 3
+                && membership.learners().isEmpty()
+                && pending.stream()
+                        .allMatch(record -> record.position().term() == term
+                                && record.membership().voters().equals(membership.voters()));
+    }
+
     SortedSet<Integer> getAllMembers() {
         var members = new TreeSet<>(committed.membership().getMembers());
         pending.forEach(record -> members.addAll(record.membership().getMembers()));

@@ -235,6 +235,12 @@ public final class MultiRaft {
         shard.setEligibleByHost(isEligible);
     }
 
+    /** Returns whether the local replica is a member that counts toward no quorum, by the restarted-replica rule. */
+    public boolean isAwaitingAdmission(int groupId) {
+        RaftGroup group = findGroup(groupId);
+        return group != null && group.recovery.isRecovering() && !group.isRemoved();
+    }
+
     /** Returns whether the voters that are reachable, or local, and pass {@code isCounted} form a quorum. */
     public boolean hasReachableQuorum(int groupId, IntPredicate isCounted) {
         return shard.peers.hasReachableQuorum(

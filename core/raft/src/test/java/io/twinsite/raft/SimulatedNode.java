@@ -27,6 +27,7 @@ final class SimulatedNode implements RaftHost {
     int maxSyncMillis = 2;
     int minFlushMillis;
     boolean isStagingImports = true;
+    boolean isDiskFull;
     private final SimulatedCluster cluster;
     private Disk disk = Disk.createEmpty();
     private int crashCount;
@@ -191,6 +192,11 @@ final class SimulatedNode implements RaftHost {
                 return cluster.random.nextInt(3) == 0;
             }
         };
+    }
+
+    @Override
+    public boolean canStoreEntries(int groupId, boolean isCatchUp) {
+        return !isDiskFull;
     }
 
     @Override

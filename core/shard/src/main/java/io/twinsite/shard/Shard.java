@@ -51,6 +51,7 @@ import io.twinsite.shard.space.SpaceReport;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -231,7 +232,7 @@ public final class Shard implements AutoCloseable {
             int address = LinkAddress.packAddress(sender.number(), senderShard.index());
             damageBarrier.runStep(() -> replicator.receive(address, buffer, 0, length));
         } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
-            siteSpace.receiveReport(sender.number(), SpaceReport.decode(buffer, length));
+            siteSpace.receiveReport(sender.number(), senderShard, SpaceReport.decode(buffer, length));
         } else if (kind == FrameKind.RANGE_REPAIR && isSameSite) {
             damageBarrier.runStep(() -> rangeRepairer.receiveFrame(sender, buffer, length));
         } else if (kind == FrameKind.REPLY_BATCH && isSameSite) {
@@ -267,7 +268,7 @@ public final class Shard implements AutoCloseable {
         long replicaCount = getPartitions().stream()
                 .filter(partition -> partition.getAppliedIndex() > 0)
                 .count();
-        siteSpace.setLocalReport(new SpaceReport(level, engineBytes / id.count() / Math.max(1, replicaCount)));
+        siteSpace.setLocalState(level, engineBytes / id.count() / Math.max(1, replicaCount));
     }
 
     public void onPeerConnected(NodeId peer, int peerShardCount) {
@@ -316,7 +317,10 @@ public final class Shard implements AutoCloseable {
         damageBarrier.runStep(recordRepairer::tick);
         damageBarrier.runStep(rangeRepairer::tick);
         if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
-            siteSpace.sendReportIfDue();
+            siteSpace.sendReportIfDue(
+                    storeContext.getClusterVersion().isActive(ClusterVersion.V3)
+                            ? spaceAdmission::findRecoveringPartitions
+                            : BitSet::new);
         }
     }
 

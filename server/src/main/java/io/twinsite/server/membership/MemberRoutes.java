@@ -18,6 +18,7 @@ import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import io.twinsite.shard.placement.InitialPlacement;
 import io.twinsite.shard.placement.PlacementCoordinator;
+import io.twinsite.shard.placement.ReceiverSpace;
 import io.twinsite.shard.placement.SiteReplicas;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,13 +124,19 @@ record MemberRoutes(
                         replicas.getReportingNodes().contains(node),
                         replicas.countReplicas(node),
                         replicas.countLeaderships(node))));
+        ReceiverSpace space = replicas.getReceiverSpace();
+        List<String> nodesWithoutSpace = replicas.getReportingNodes().stream()
+                .filter(node -> !space.canStartMoves(node, 1))
+                .map(node -> new NodeName(services.self().site().getName(), node).toString())
+                .toList();
 
         return new SitePlacement(
                 services.self().site().getName(),
                 replicas.getPartitionCount(),
                 coordinator.countChangingPartitions(replicas),
                 replicas.countLeaderlessPartitions(),
-                nodes);
+                nodes,
+                nodesWithoutSpace);
     }
 
     private int parseNode(String text) {

@@ -34,8 +34,8 @@ final class ReplicaControl {
     ReplicaControl(NodeServices services) {
         this.services = services;
         ShardGroup shards = services.shards();
-        report = new Procedure<>(
-                services, "membership.report", Boolean.class, ReplicaReport.class, _ -> createReport(shards));
+        report =
+                new Procedure<>(services, "membership.report", Boolean.class, ReplicaReport.class, _ -> createReport());
         execution = new Procedure<>(services, "membership.execute", Orders.class, Boolean.class, request -> {
             Blocking.awaitResult(shards.updateAllShards(shard -> request.orders().stream()
                     .filter(order -> shard.getId().ownsPartition(order.partition()))
@@ -73,7 +73,9 @@ final class ReplicaControl {
         return List.copyOf(errors);
     }
 
-    private static ReplicaReport createReport(ShardGroup shards) {
-        return ReplicaReport.mergeReports(Blocking.awaitResult(shards.callAllShards(ReplicaReport::ofShard)));
+    private ReplicaReport createReport() {
+        return ReplicaReport.mergeReports(
+                Blocking.awaitResult(services.shards().callAllShards(ReplicaReport::ofShard)),
+                services.storage().getDiskMonitor().getUsage());
     }
 }

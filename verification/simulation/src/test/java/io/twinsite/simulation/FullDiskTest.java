@@ -17,7 +17,6 @@ import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,7 +71,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "partitions whose empty replica is not admitted")
     void admitsEmptyReplicaWhileOneNodeIsFull() {
         SimulatedNode emptyNode = eastNodes.get(1);
         IntStream.range(0, 20).forEach(index -> scenario.putDocument(EAST, index));
@@ -99,6 +97,26 @@ class FullDiskTest {
                         .map(replica -> replica.group().partition()))
                 .as("partitions whose empty replica is not admitted")
                 .isEmpty();
+        IntStream.range(0, 20)
+                .forEach(index -> assertThat(scenario.putDocument(EAST, index)).isInstanceOf(Response.Written.class));
+    }
+
+    @Test
+    void refusesPutsAndCommitsDeletesWhileEmptyReplicaIsRebuiltBesideFullNode() {
+        SimulatedNode emptyNode = eastNodes.get(1);
+        IntStream.range(0, DOCUMENT_COUNT).forEach(index -> scenario.putDocument(EAST, index));
+        eastNodes.getFirst().getVolume().limitFreeSpace(SimulatedVolume.RESERVE.reserveBytes() * 2 / 5);
+        scheduler.runFor(Duration.ofSeconds(5));
+        emptyNode.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
+        emptyNode.startProcess();
+        // A snapshot ends only once it is flushed.
+        emptyNode.getProcess().getEngineEnvironment().setFlushStalled(true);
+        scheduler.runFor(Duration.ofSeconds(5));
+
+        verifyOnlyPutsAreRefused();
+
+        emptyNode.getProcess().getEngineEnvironment().setFlushStalled(false);
+        scenario.waitUntil(() -> scenario.putDocument(EAST, 0) instanceof Response.Written);
     }
 
     // Every third document is less garbage than a node with room tolerates, and empties no segment.

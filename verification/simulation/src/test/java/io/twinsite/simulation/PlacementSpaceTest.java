@@ -10,7 +10,6 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
 import io.twinsite.storage.wal.WalOptions;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +29,6 @@ class PlacementSpaceTest {
         final ScenarioCluster scenario = createScenario(4, 4);
 
         @Test
-        @ExpectedFailure(messagePattern = "put after the replacement delay.*DISK_FULL")
         void acceptsPutsIfSurvivorsLackSpaceForMoreReplicas() {
             SimulatedCluster cluster = scenario.getCluster();
             List<SimulatedNode> nodes = cluster.getNodes(EAST);
@@ -45,6 +43,14 @@ class PlacementSpaceTest {
             assertThat(scenario.putDocument(EAST, 0))
                     .as("put after the replacement delay")
                     .isInstanceOf(Response.Written.class);
+
+            nodes.forEach(node -> node.getVolume().removeLimit());
+            scenario.waitUntil(() -> cluster.getGroups().stream()
+                    .filter(group -> group.site() == EAST)
+                    .allMatch(group -> cluster.findLeader(group)
+                            .filter(leader ->
+                                    leader.getRaftStatus().membership().voters().equals(List.of(1, 2, 3)))
+                            .isPresent()));
         }
     }
 
@@ -54,7 +60,6 @@ class PlacementSpaceTest {
         final ScenarioCluster scenario = createScenario(5, 16);
 
         @Test
-        @ExpectedFailure(messagePattern = "groups that include the dead node")
         void replacesDeadNodeWhileAnotherIsFull() {
             SimulatedCluster cluster = scenario.getCluster();
             List<SimulatedNode> nodes = cluster.getNodes(EAST);

@@ -46,6 +46,7 @@ public final class PlacementPlanner {
     private final SiteReplicas replicas;
     private final SortedMap<Integer, PlacementNode> nodes;
     private final List<Integer> availableNodes;
+    private final ReceiverSpace space;
     private final Assignment assignment;
     private final int minLoad;
     private final int maxLoad;
@@ -59,6 +60,7 @@ public final class PlacementPlanner {
     private PlacementPlanner(SiteReplicas replicas, SortedMap<Integer, PlacementNode> nodes, ReplicaLayout layout) {
         this.replicas = replicas;
         this.nodes = nodes;
+        space = replicas.getReceiverSpace();
         assignment = new Assignment(
                 IntStream.range(0, replicas.getPartitionCount())
                         .mapToObj(partition -> replicas.getMembership(partition).getMembers())
@@ -97,10 +99,11 @@ public final class PlacementPlanner {
         for (int partition = 0; partition < replicas.getPartitionCount(); partition++) {
             Membership membership = replicas.getMembership(partition);
             for (int learner : membership.learners()) {
-                if (isAvailable(learner)) {
+                if (isAvailable(learner) && space.canContinueMoves(learner)) {
                     incomingCounts[learner]++;
                 } else {
-                    // An unreachable learner would block the partition's recovery from a site-wide restart.
+                    // An unreachable learner would block the partition's recovery from a site-wide restart, and one
+                    // without disk space would never catch up.
                     assignment.removeVoter(partition, learner);
                 }
             }
@@ -201,6 +204,7 @@ public final class PlacementPlanner {
     private Stream<Move> streamMoves(int partition, int donor, List<Integer> receivers) {
         return receivers.stream()
                 .filter(receiver -> receiver != donor && !sharesRack(partition, receiver, donor))
+                .filter(receiver -> space.canStartMoves(receiver, incomingCounts[receiver] + 1))
                 .map(receiver -> new Move(partition, donor, receiver));
     }
 

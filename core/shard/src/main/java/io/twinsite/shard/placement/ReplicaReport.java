@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twinsite.partition.Partition;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.shard.Shard;
+import io.twinsite.shard.space.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * The replicas of one shard or node.
  *
  * @param operationCounts for each led partition, a counter that rises with every request and every mutation from the other site; null from releases 0.1.0 and 0.1.1
+ * @param diskUsage null for one shard, and from releases before 0.3.0
  */
 public record ReplicaReport(
-        List<GroupStatus> statuses, @Nullable Map<Integer, Long> operationCounts) {
+        List<GroupStatus> statuses,
+        @Nullable Map<Integer, Long> operationCounts,
+        @Nullable DiskUsage diskUsage) {
     public static ReplicaReport ofShard(Shard shard) {
         var statuses = new ArrayList<GroupStatus>();
         var operationCounts = new TreeMap<Integer, Long>();
@@ -34,17 +38,17 @@ public record ReplicaReport(
                                 + partition.getInboundStream().getCommittedCheckpoint());
             }
         }
-        return new ReplicaReport(statuses, operationCounts);
+        return new ReplicaReport(statuses, operationCounts, null);
     }
 
-    public static ReplicaReport mergeReports(List<ReplicaReport> reports) {
+    public static ReplicaReport mergeReports(List<ReplicaReport> reports, DiskUsage diskUsage) {
         var statuses = new ArrayList<GroupStatus>();
         var operationCounts = new TreeMap<Integer, Long>();
         for (ReplicaReport report : reports) {
             statuses.addAll(report.statuses());
             operationCounts.putAll(requireNonNull(report.operationCounts()));
         }
-        return new ReplicaReport(statuses, operationCounts);
+        return new ReplicaReport(statuses, operationCounts, diskUsage);
     }
 
     @Nullable

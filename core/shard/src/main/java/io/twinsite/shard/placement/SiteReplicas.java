@@ -54,6 +54,10 @@ public final class SiteReplicas {
                 : report.findOperationCount(replica.status().groupId());
     }
 
+    public ReceiverSpace getReceiverSpace() {
+        return new ReceiverSpace(reportsByNode);
+    }
+
     public int getPartitionCount() {
         return replicasByPartition.size();
     }

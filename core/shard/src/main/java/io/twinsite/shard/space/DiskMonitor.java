@@ -18,7 +18,7 @@ public final class DiskMonitor {
     private volatile SpaceLevel level = SpaceLevel.AVAILABLE;
     private volatile boolean isFullInjected;
     private long pollCount;
-    private long engineBytes;
+    private volatile long engineBytes;
 
     /** Releases the preallocated space if the start may need it. Create the monitor before opening the log and the engine. */
     public DiskMonitor(Volume volume, DiskReserve reserve) {
@@ -53,6 +53,11 @@ public final class DiskMonitor {
         return engineBytes;
     }
 
+    /** Thread-safe. */
+    public DiskUsage getUsage() {
+        return new DiskUsage(applyInjectedFault(getFreeBytes()), reserve.reserveBytes(), engineBytes);
+    }
+
     /** Updates and returns the level. Call it from one thread, every {@link #POLL_INTERVAL}. */
     public SpaceLevel pollLevel(WriteAheadLog wal, StorageEngine engine) {
         long allocatedBytes = volume.getPreallocatedBytes();
@@ -61,8 +66,7 @@ public final class DiskMonitor {
         if (targetBytes != allocatedBytes) {
             volume.resizePreallocation(targetBytes);
         }
-        SpaceLevel newLevel = reserve.selectLevel(
-                isFullInjected ? Math.min(freeBytes, reserve.reserveBytes() - 1) : freeBytes, level);
+        SpaceLevel newLevel = reserve.selectLevel(applyInjectedFault(freeBytes), level);
         level = newLevel;
         wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
         engine.setFreeSpace(new FreeSpace(freeBytes - targetBytes, newLevel != SpaceLevel.AVAILABLE));
@@ -70,5 +74,9 @@ public final class DiskMonitor {
             engineBytes = engine.getDiskBytes();
         }
         return newLevel;
+    }
+
+    private long applyInjectedFault(long freeBytes) {
+        return isFullInjected ? Math.min(freeBytes, reserve.reserveBytes() - 1) : freeBytes;
     }
 }

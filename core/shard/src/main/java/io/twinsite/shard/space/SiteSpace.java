@@ -1,19 +1,26 @@
 package io.twinsite.shard.space;
 
 import io.twinsite.model.NodeClock;
+import io.twinsite.model.ShardId;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.PeerShards;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Exchanges {@link SpaceReport}s with the site's other nodes. A node without a recent report is assumed to have room. */
 public final class SiteSpace {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPORT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Bounds the time for which leaders refuse puts after a replica's admission. */
+    private static final long RECOVERY_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Exceeds the delay of a reported size, which would make growing peers look smaller. */
     private static final long SIZE_SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -24,8 +31,9 @@ public final class SiteSpace {
     private final NodeClock clock;
     private final PeerShards peerShards;
     private final Map<Integer, ReceivedReport> reportsByNode = new TreeMap<>();
+    private final Map<Integer, BitSet> recoveringPartitionsByNode = new HashMap<>();
     private List<NodeId> peers = List.of();
-    private SpaceReport localReport = new SpaceReport(SpaceLevel.AVAILABLE, 0);
+    private SpaceReport localReport = new SpaceReport(SpaceLevel.AVAILABLE, 0, new BitSet());
     private long nextReportNanos;
     private long largerSinceNanos;
     private boolean hasFullNode;
@@ -43,7 +51,8 @@ public final class SiteSpace {
                 .toList();
     }
 
-    public void setLocalReport(SpaceReport report) {
+    public void setLocalState(SpaceLevel level, long bytesPerReplica) {
+        var report = new SpaceReport(level, bytesPerReplica, new BitSet());
         if (report.level() != localReport.level()) {
             nextReportNanos = clock.getMonotonicNanos();
         }
@@ -51,16 +60,24 @@ public final class SiteSpace {
         updateSummary();
     }
 
-    public void receiveReport(int nodeNumber, SpaceReport report) {
+    public void receiveReport(int nodeNumber, ShardId senderShard, SpaceReport report) {
+        // Several shards of a node with another shard count report to this one.
+        BitSet recovering = recoveringPartitionsByNode.computeIfAbsent(nodeNumber, _ -> new BitSet());
+        for (int partition = senderShard.index(); partition < recovering.length(); partition += senderShard.count()) {
+            recovering.clear(partition);
+        }
+        recovering.or(report.recoveringPartitions());
         reportsByNode.put(nodeNumber, new ReceivedReport(report, clock.getMonotonicNanos()));
         updateSummary();
     }
 
-    public void sendReportIfDue() {
+    public void sendReportIfDue(Supplier<BitSet> recoveringPartitionFinder) {
         long nowNanos = clock.getMonotonicNanos();
         if (nowNanos - nextReportNanos >= 0) {
-            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-            byte[] frame = localReport.encode();
+            BitSet recovering = hasFullNode ? recoveringPartitionFinder.get() : new BitSet();
+            nextReportNanos =
+                    nowNanos + (recovering.isEmpty() ? REPORT_INTERVAL_NANOS : RECOVERY_REPORT_INTERVAL_NANOS);
+            byte[] frame = new SpaceReport(localReport.level(), localReport.bytesPerReplica(), recovering).encode();
             peers.forEach(peer -> peerShards.sendToNode(peer, FrameKind.SPACE_REPORT, frame));
         }
     }
@@ -80,7 +97,13 @@ public final class SiteSpace {
                 .toList();
     }
 
-    SpaceLevel getLevel(int nodeNumber) {
+    /** Returns whether a node's replica counts toward a quorum, and its disk is below {@code limit}. */
+    boolean canCommitBelow(int nodeNumber, int partition, SpaceLevel limit) {
+        BitSet recovering = recoveringPartitionsByNode.get(nodeNumber);
+        return !getLevel(nodeNumber).isAtLeast(limit) && (recovering == null || !recovering.get(partition));
+    }
+
+    private SpaceLevel getLevel(int nodeNumber) {
         if (nodeNumber == self.number()) {
             return localReport.level();
         }
@@ -106,11 +129,16 @@ public final class SiteSpace {
     private void updateSummary() {
         long nowNanos = clock.getMonotonicNanos();
         reportsByNode.values().removeIf(received -> nowNanos - received.receivedNanos() > REPORT_EXPIRY_NANOS);
+        recoveringPartitionsByNode.keySet().retainAll(reportsByNode.keySet());
         if (!localReport.level().isAtLeast(SpaceLevel.CRITICAL) || !isLargerThanPeers()) {
             largerSinceNanos = nowNanos;
         }
+        boolean hadFullNode = hasFullNode;
         hasFullNode = localReport.level() != SpaceLevel.AVAILABLE
                 || reportsByNode.values().stream()
                         .anyMatch(received -> received.report().level() != SpaceLevel.AVAILABLE);
+        if (hasFullNode && !hadFullNode) {
+            nextReportNanos = nowNanos;
+        }
     }
 }

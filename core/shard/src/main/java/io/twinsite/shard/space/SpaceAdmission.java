@@ -7,6 +7,7 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.BacklogBudget;
 import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.raft.MultiRaft;
+import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 
 /** Decides what one shard's leaders admit, and what its followers store, while disks of the site are full. */
@@ -68,14 +69,22 @@ public final class SpaceAdmission {
         };
     }
 
+    /** Returns the partitions whose local replica waits for its admission, for {@link SpaceReport#recoveringPartitions}. */
+    public BitSet findRecoveringPartitions() {
+        var partitions = new BitSet();
+        for (int partition : raft.getGroupIds()) {
+            partitions.set(partition, raft.isAwaitingAdmission(partition));
+        }
+        return partitions;
+    }
+
     // The leader then admits no puts either, so its entries are small or free space.
     private boolean isNeededForQuorum(int partition) {
-        return !raft.hasReachableQuorum(partition, node -> !site.getLevel(node).isAtLeast(SpaceLevel.CRITICAL));
+        return !raft.hasReachableQuorum(partition, node -> site.canCommitBelow(node, partition, SpaceLevel.CRITICAL));
     }
 
     private boolean hasQuorumBelow(int partition, SpaceLevel limit) {
         return site.getLocalLevel() != SpaceLevel.EXHAUSTED
-                && raft.hasReachableQuorum(
-                        partition, node -> !site.getLevel(node).isAtLeast(limit));
+                && raft.hasReachableQuorum(partition, node -> site.canCommitBelow(node, partition, limit));
     }
 }

@@ -3,14 +3,16 @@ package io.twinsite.shard.space;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * The state of a node's disk, which each shard sends to its site's other nodes.
  *
  * @param bytesPerReplica the size of the node's engine, divided by the number of its replicas
+ * @param recoveringPartitions the sending shard's replicas that do not count toward a quorum yet. Empty unless the site has a full node and cluster version 3
  */
-public record SpaceReport(SpaceLevel level, long bytesPerReplica) {
+public record SpaceReport(SpaceLevel level, long bytesPerReplica, BitSet recoveringPartitions) {
     private static final int FORMAT_VERSION = 1;
     private static final List<SpaceLevel> LEVELS = List.of(SpaceLevel.values());
 
@@ -22,7 +24,10 @@ public record SpaceReport(SpaceLevel level, long bytesPerReplica) {
             throw new MalformedDataException(
                     "unknown space report: version=%d, level=%d".formatted(version, levelCode));
         }
-        return new SpaceReport(LEVELS.get(levelCode), reader.readVarLong());
+        return new SpaceReport(
+                LEVELS.get(levelCode),
+                reader.readVarLong(),
+                reader.hasRemaining() ? BitSet.valueOf(reader.readBytes()) : new BitSet());
     }
 
     public byte[] encode() {
@@ -30,6 +35,9 @@ public record SpaceReport(SpaceLevel level, long bytesPerReplica) {
         writer.writeByte(FORMAT_VERSION);
         writer.writeByte(LEVELS.indexOf(level));
         writer.writeVarLong(bytesPerReplica);
+        if (!recoveringPartitions.isEmpty()) {
+            writer.writeBytes(recoveringPartitions.toByteArray());
+        }
         return writer.toByteArray();
     }
 }

@@ -152,8 +152,8 @@ final class ModelSite implements NodeClock {
         var reports = new TreeMap<Integer, ReplicaReport>();
         nodes.keySet().stream()
                 .filter(this::isReachable)
-                .forEach(node ->
-                        reports.put(node, new ReplicaReport(statusesByNode.getOrDefault(node, List.of()), counts)));
+                .forEach(node -> reports.put(
+                        node, new ReplicaReport(statusesByNode.getOrDefault(node, List.of()), counts, null)));
         return coordinator.createPlan(SiteReplicas.fromReports(PARTITION_COUNT, reports));
     }
 

@@ -189,7 +189,7 @@ public final class NodeProcess {
 
     ReplicaReport createReport() {
         return ReplicaReport.mergeReports(
-                shards.stream().map(ReplicaReport::ofShard).toList());
+                shards.stream().map(ReplicaReport::ofShard).toList(), diskMonitor.getUsage());
     }
 
     void close() {

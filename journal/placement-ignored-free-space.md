@@ -1,0 +1,16 @@
+# Replacing a dead node ignored free space
+
+**Found by** a review of the placement code, and confirmed in the simulator.
+
+**Symptom.** The replicas of a dead node filled the survivors, which then refused all puts. A replica that was assigned to a
+full node stayed a learner, although another node had room.
+
+**Cause.** The planner knew only racks and replica counts.
+
+**Fix.** Each node reports its free space and engine size. A move starts only if the receiver keeps 1.25 times its reserve after
+all its incoming moves, at the site's mean replica size. It is cancelled if the receiver falls below 1.06 times the reserve.
+`add-node` and `remove-node` name the nodes that lack space.
+
+**Cost.** A partition keeps two live replicas until some node has room.
+
+**Test.** `PlacementSpaceTest`.
