@@ -23,20 +23,6 @@ public final class MutationRanges {
 
     private MutationRanges() {}
 
-    /** Reads from {@code firstSequence} until the range is full or reaches the log's {@code lastSequence}. */
-    public static List<Mutation> readRange(LogReader log, long firstSequence, long lastSequence) {
-        var range = new ArrayList<Mutation>();
-        long sizeBytes = 0;
-        while (range.size() < MAX_ENTRY_COUNT
-                && sizeBytes < MAX_BYTES
-                && firstSequence + range.size() <= lastSequence) {
-            List<Mutation> page = log.readMutations(firstSequence + range.size(), PAGE_BYTES);
-            range.addAll(page);
-            sizeBytes += sumSizeBytes(page);
-        }
-        return range;
-    }
-
     /**
      * Returns {@code range} with {@code omittedKind} in place of each put whose key's next entry in the range is a
      * write. A purge marker therefore never separates an omitted body from its successor.

@@ -63,6 +63,11 @@ public final class RangeReader {
         return readBytes;
     }
 
+    /** Returns the size of the large bodies that were elided so far. */
+    public long getElidedBytes() {
+        return readBytes - retainedBytes;
+    }
+
     public List<Mutation> getMutations() {
         return mutations;
     }

@@ -35,8 +35,16 @@ class MutationRangesTest {
     void endsRangeAtLastSequenceOrEntryLimit() {
         MutationRanges.LogReader log = (_, _) -> List.of(createMutation(PUT, "a"));
 
-        assertThat(MutationRanges.readRange(log, 5, 7)).hasSize(3);
-        assertThat(MutationRanges.readRange(log, 5, Long.MAX_VALUE)).hasSize(MutationRanges.MAX_ENTRY_COUNT);
+        assertThat(readRange(log, 7)).hasSize(3);
+        assertThat(readRange(log, Long.MAX_VALUE)).hasSize(MutationRanges.MAX_ENTRY_COUNT);
+    }
+
+    private static List<Mutation> readRange(MutationRanges.LogReader log, long lastSequence) {
+        var reader = new RangeReader(log, 5);
+        while (!reader.isComplete(lastSequence)) {
+            reader.readPage(MutationRanges.PAGE_BYTES);
+        }
+        return reader.getMutations();
     }
 
     private static Mutation createMutation(Mutation.Kind kind, String key) {

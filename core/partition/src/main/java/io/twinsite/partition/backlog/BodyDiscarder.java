@@ -2,6 +2,7 @@ package io.twinsite.partition.backlog;
 
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.RangeReader;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
@@ -25,7 +26,9 @@ public final class BodyDiscarder {
     private final MutationLog log;
     private final BatchTask task;
     private final PendingLoads loads = new PendingLoads();
-    private long rescanSequence;
+    private long scannedLogBytes;
+    private long rescanGrowthBytes;
+    private boolean isAwaitingCommit;
 
     public BodyDiscarder(LeaderState state) {
         this.state = state;
@@ -41,29 +44,57 @@ public final class BodyDiscarder {
         long firstSequence = 1
                 + Math.max(
                         state.getValue(HeaderField.DISCARDED_SEQUENCE), state.getValue(HeaderField.TRIMMED_SEQUENCE));
-        if (log.getLastSequence() < Math.max(firstSequence, rescanSequence)) {
+        // The log shows a replacement only after its commit, which starts the task again.
+        if (isAwaitingCommit || log.getLastSequence() < firstSequence || !isRescanDue()) {
             return false;
         }
-        List<Mutation> range = loads.tryRead(
-                state.getContext().getStorage(),
-                () -> MutationRanges.readRange(log::readMutations, firstSequence, log.getLastSequence()));
-        if (range == null) {
+        RangeReader reader = loads.tryRead(state.getContext().getStorage(), () -> readRange(firstSequence));
+        if (reader == null) {
             return true;
         }
-        List<Mutation> reduced = MutationRanges.omitReplacedBodies(range, Mutation.Kind.DISCARDED);
-        for (int index = 0; index < range.size(); index++) {
-            queue.consumeBudget(range.get(index).getSizeBytes());
-            if (reduced.get(index).kind() != range.get(index).kind()) {
-                state.addEffect(new Effect.ReplaceMutation(reduced.get(index)));
+        queue.consumeItems(reader.getMutations().size());
+        queue.consumeBudget(reader.getReadBytes());
+        long retainedBytes = discardBodies(reader.getMutations());
+        scannedLogBytes = log.getSizeBytes() - (reader.getReadBytes() - retainedBytes);
+        long endSequence = reader.getMutations().getLast().sequence();
+        rescanGrowthBytes = 0;
+        if (endSequence == log.getLastSequence()) {
+            rescanGrowthBytes = 1 + retainedBytes / RESCAN_GROWTH_DIVISOR;
+        } else if (reader.isComplete(log.getLastSequence())) {
+            state.setValue(HeaderField.DISCARDED_SEQUENCE, endSequence);
+        }
+        isAwaitingCommit = true;
+        state.addCommitListener(() -> {
+            isAwaitingCommit = false;
+            task.start();
+        });
+        return false;
+    }
+
+    private boolean isRescanDue() {
+        // A trim must not hide later growth.
+        scannedLogBytes = Math.min(scannedLogBytes, log.getSizeBytes());
+        return log.getSizeBytes() - scannedLogBytes >= rescanGrowthBytes;
+    }
+
+    /** Stops early after some large bodies, because every replica reads those again when it applies their removal. */
+    private RangeReader readRange(long firstSequence) {
+        var reader = new RangeReader(log::readMutations, firstSequence);
+        while (!reader.isComplete(log.getLastSequence()) && reader.getElidedBytes() < MutationRanges.MAX_BYTES) {
+            reader.readPage(MutationRanges.PAGE_BYTES);
+        }
+        return reader;
+    }
+
+    /** Returns the size that {@code range} has afterwards. The log still holds the bodies of its elided entries. */
+    private long discardBodies(List<Mutation> range) {
+        List<Mutation> reduced = MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED);
+        for (Mutation mutation : reduced) {
+            if (mutation.kind() == Mutation.Kind.ELIDED) {
+                state.addEffect(new Effect.ReplaceMutation(mutation.withoutBody(Mutation.Kind.DISCARDED)));
                 state.getContext().countEvent(StoreCounter.BODIES_DISCARDED);
             }
         }
-        long endSequence = range.getLast().sequence();
-        if (endSequence == log.getLastSequence()) {
-            rescanSequence = endSequence + 1 + range.size() / RESCAN_GROWTH_DIVISOR;
-            return false;
-        }
-        state.setValue(HeaderField.DISCARDED_SEQUENCE, endSequence);
-        return true;
+        return MutationRanges.sumSizeBytes(reduced);
     }
 }
