@@ -18,6 +18,7 @@ import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.partition.replication.RangeGuard;
 import io.twinsite.partition.salvage.SalvageReinserter;
 import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.salvage.WriteSalvage;
@@ -224,6 +225,11 @@ public final class Partition implements StateMachine {
         return requireLeader().getInboundStream();
     }
 
+    /** Valid until this leadership ends. */
+    public RangeGuard getRangeGuard() {
+        return requireLeader().getRangeGuard();
+    }
+
     @Override
     public long getAppliedIndex() {
         return state.getStorage().getAppliedIndex();
@@ -312,7 +318,7 @@ public final class Partition implements StateMachine {
 
     /** See {@link SalvageReinserter#reinsertItems}. */
     public void reinsertItems(List<SalvagedItem> items, IntConsumer callback) {
-        if (isServing()) {
+        if (isServing() && !requireLeader().getState().isProposalSuspended()) {
             requireLeader().getReinserter().reinsertItems(items, callback);
         } else {
             callback.accept(0);

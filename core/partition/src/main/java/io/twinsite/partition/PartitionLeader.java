@@ -31,6 +31,7 @@ import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.MutationResolver;
 import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.partition.replication.RangeGuard;
 import io.twinsite.partition.replication.TombstonePurger;
 import io.twinsite.partition.salvage.LineageRecorder;
 import io.twinsite.partition.salvage.SalvageReinserter;
@@ -71,6 +72,7 @@ final class PartitionLeader {
     private final MergeState merge;
     private final StaleReadGuard staleReadGuard;
     private final DamageGuard damageGuard;
+    private final RangeGuard rangeGuard;
     private final BodyTransformer transformer;
 
     private final ConflictPurger conflictPurger;
@@ -92,6 +94,7 @@ final class PartitionLeader {
         var dictionaries = new PartitionDictionaries(state);
         var identity = new StreamIdentity(state);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
+        rangeGuard = new RangeGuard(state, this::submit);
         damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
         var localWriter = new LocalWriter(
                 state, documents, clock, conflicts, new BodyEncoder(context, dictionaries), damageGuard::isLost);
@@ -168,6 +171,10 @@ final class PartitionLeader {
         return inboundStream;
     }
 
+    RangeGuard getRangeGuard() {
+        return rangeGuard;
+    }
+
     OutboundStream getOutboundStream() {
         return outboundStream;
     }
@@ -178,7 +185,7 @@ final class PartitionLeader {
             callback.accept(refusal);
             return;
         }
-        if (staleReadGuard.interceptRequest(request, callback)) {
+        if (staleReadGuard.interceptRequest(request, callback) || rangeGuard.interceptRequest(request, callback)) {
             return;
         }
         state.limitEntrySize();
@@ -202,6 +209,7 @@ final class PartitionLeader {
         locks.close();
         staleReadGuard.close();
         damageGuard.close();
+        rangeGuard.close();
         conflictPurger.close();
     }
 

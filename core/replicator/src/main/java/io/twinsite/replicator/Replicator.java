@@ -18,6 +18,7 @@ import io.twinsite.replicator.sender.Sender;
 import io.twinsite.replicator.wire.SectionCompressor;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
+import io.twinsite.scheduler.WorkQueue;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
@@ -41,6 +42,7 @@ public final class Replicator implements AutoCloseable {
     private final Sender sender;
     private final Receiver receiver;
     private final FrameDispatcher dispatcher;
+    private final WorkQueue inboundQueue;
     private long nextAcknowledgementNanos;
     private long localWriteCount;
     private long remoteMutationsPerSecond;
@@ -68,14 +70,10 @@ public final class Replicator implements AutoCloseable {
         this.pacer = new InboundPacer(scheduler);
         this.links = new LinkTable(localSite, random.nextInt(), clock);
         this.sender = new Sender(localSite, partitionCount, settings, clock, random, links, remoteLeaders);
-        this.receiver = new Receiver(localSite.getPeer(), partitionCount, compressor, pacer);
-        this.dispatcher = new FrameDispatcher(
-                localSite.getPeer(),
-                partitionCount,
-                compressor,
-                sender,
-                receiver,
-                scheduler.getQueue(WorkClass.INBOUND_STREAM));
+        this.receiver = new Receiver(localSite.getPeer(), partitionCount, compressor, pacer, clock);
+        this.inboundQueue = scheduler.getQueue(WorkClass.INBOUND_STREAM);
+        this.dispatcher =
+                new FrameDispatcher(localSite.getPeer(), partitionCount, compressor, sender, receiver, inboundQueue);
     }
 
     /** Starts both streams of a partition whose leadership this node has acquired. */
@@ -133,6 +131,9 @@ public final class Replicator implements AutoCloseable {
     public void flush() {
         long nowNanos = clock.getMonotonicNanos();
         pacer.startTurn(remoteMutationsPerSecond, nowNanos);
+        if (receiver.hasSuspendedRange()) {
+            inboundQueue.runWork(() -> receiver.continueRange(nowNanos));
+        }
         dispatcher.dispatchMessages(nowNanos);
         // Under overload one turn commits more than a frame holds, and the stream must not fall behind.
         long progressLimit = sender.getProgressCount() + localWriteCount * SENDS_PER_LOCAL_WRITE;
@@ -149,7 +150,7 @@ public final class Replicator implements AutoCloseable {
 
     /** Returns whether the last {@link #flush} left work for which the host should run another turn at once. */
     public boolean hasPendingWork() {
-        return catchingUp || dispatcher.hasDeliverableMessage();
+        return catchingUp || receiver.hasSuspendedRange() || dispatcher.hasDeliverableMessage();
     }
 
     /** Returns the sampled times from a commit to its acknowledgement by the other site. Thread-safe. */

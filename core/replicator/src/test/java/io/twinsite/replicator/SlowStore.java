@@ -233,6 +233,16 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
+    public void suspendCommit(List<Mutation> resolved) {
+        commitsStalled = true;
+    }
+
+    @Override
+    public void resumeCommit() {
+        commitsStalled = false;
+    }
+
+    @Override
     public long getPendingBytes() {
         return pendingBytes;
     }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Profile;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,29 +20,92 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Shards that are 100 times slower than a server's catch up on a backlog of replaced bodies. */
 class SlowTargetTest {
+    private static final int SMALL_WRITE_COUNT = 2000;
+    private static final int LARGE_WRITE_COUNT = 600;
+
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS.withBacklogBudget(1 << 20));
 
     private final SimulatedCluster cluster = scenario.getCluster();
 
-    /** The target resolves a range in one turn, which here outlasts the election timeout. */
+    /** In one turn, the range would outlast the election timeout. */
     @Test
-    @ExpectedFailure(messagePattern = "term after the range")
     void keepsLeadershipWhileResolvingLongRange() {
-        Runnable healLink = scenario.cutLink();
-        var put = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, new byte[0]), Condition.NONE);
-        IntStream.range(0, 2000).forEach(_ -> scenario.executeRequest(Site.EAST, put));
-        IntStream.range(0, 600).forEach(_ -> scenario.putDocument(Site.EAST, 0));
-        cluster.setCpuSlowdownFactor(Profile.OVERLOAD.getCpuSlowdownFactor());
-        cluster.getNodes(Site.WEST).forEach(SimulatedNode::killProcess);
-        cluster.getNodes(Site.WEST).forEach(SimulatedNode::startProcess);
-        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        Runnable healLink = writeBacklog();
         long expectedTerm = getTargetTerm();
 
         healLink.run();
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
         assertThat(getTargetTerm()).as("term after the range").isEqualTo(expectedTerm);
+        assertThat(getTargetLeader().partition().getInboundStream().getCommittedCheckpoint())
+                .isEqualTo(SMALL_WRITE_COUNT + LARGE_WRITE_COUNT);
+    }
+
+    /** A write in the middle would make the range's successor lose, after its predecessors counted as applied. */
+    @Test
+    void delaysLocalWriteUntilRangeEnds() {
+        startRange();
+
+        assertThat(scenario.sendRequest(Site.WEST, scenario.createPut(0))).isInstanceOf(Response.Written.class);
+
+        scenario.waitUntilQuiescent();
+        assertThat(countLosers()).isLessThan(LARGE_WRITE_COUNT);
+    }
+
+    @Test
+    void commitsNothingOfRangeWhoseLeaderFails() {
+        startRange();
+        Runnable healLink = scenario.cutLink();
+        cluster.getScheduler().runFor(Duration.ofMillis(300));
+
+        SimulatedNode leader = getTargetLeader().node();
+        leader.killProcess();
+        assertThat(scenario.putDocument(Site.WEST, 0)).isInstanceOf(Response.Written.class);
+        leader.startProcess();
+        healLink.run();
+
+        scenario.waitUntilQuiescent();
+        assertThat(countLosers()).isEqualTo(SMALL_WRITE_COUNT + LARGE_WRITE_COUNT);
+    }
+
+    @Test
+    void completesRangeAfterLinkFails() {
+        startRange();
+
+        var _ = scenario.cutLink();
+
+        scenario.waitUntil(
+                () -> getTargetLeader().partition().getInboundStream().getCommittedCheckpoint() > SMALL_WRITE_COUNT);
+    }
+
+    /** Returns the action that heals the link. */
+    private Runnable writeBacklog() {
+        Runnable healLink = scenario.cutLink();
+        var put = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, new byte[0]), Condition.NONE);
+        IntStream.range(0, SMALL_WRITE_COUNT).forEach(_ -> scenario.executeRequest(Site.EAST, put));
+        IntStream.range(0, LARGE_WRITE_COUNT).forEach(_ -> scenario.putDocument(Site.EAST, 0));
+        cluster.setCpuSlowdownFactor(Profile.OVERLOAD.getCpuSlowdownFactor());
+        cluster.getNodes(Site.WEST).forEach(SimulatedNode::killProcess);
+        cluster.getNodes(Site.WEST).forEach(SimulatedNode::startProcess);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        return healLink;
+    }
+
+    private void startRange() {
+        writeBacklog().run();
+        var stream = getTargetLeader().partition().getInboundStream();
+        scenario.waitUntil(() -> stream.getAcceptedSequence() > 0);
+        assertThat(stream.getAcceptedSequence()).isLessThan(SMALL_WRITE_COUNT / 4);
+    }
+
+    private long countLosers() {
+        return getTargetLeader().partition().getQueries().getStatus().conflictsLost();
+    }
+
+    private Replica getTargetLeader() {
+        GroupId group = cluster.getGroup(Site.WEST, ScenarioCluster.createKey(0));
+        return cluster.findLeader(group).orElseThrow();
     }
 
     private long getTargetTerm() {

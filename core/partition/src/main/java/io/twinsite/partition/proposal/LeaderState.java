@@ -47,6 +47,7 @@ public final class LeaderState {
     private final Runnable proposeAction = this::proposeOpenEntry;
     private @Nullable PendingEntry openEntry;
     private int activeRequestCount;
+    private boolean isProposalSuspended;
     private boolean isClosed;
 
     private static final class PendingEntry {
@@ -254,6 +255,18 @@ public final class LeaderState {
         }
     }
 
+    public boolean isProposalSuspended() {
+        return isProposalSuspended;
+    }
+
+    /** While suspended, the open entry outlasts its turn and collects all further changes. */
+    public void setProposalSuspended(boolean isSuspended) {
+        isProposalSuspended = isSuspended;
+        if (!isSuspended) {
+            context.runAtFlush(proposeAction);
+        }
+    }
+
     /** Signals the commit of a fragment that does not complete its entry. */
     public void onFragmentCommitted() {
         proposals.proposeWaitingEntries();
@@ -329,7 +342,7 @@ public final class LeaderState {
 
     private void proposeOpenEntry() {
         var entry = openEntry;
-        if (entry == null) {
+        if (entry == null || isProposalSuspended) {
             return;
         }
         openEntry = null;

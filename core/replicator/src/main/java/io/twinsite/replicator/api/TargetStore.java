@@ -72,6 +72,16 @@ public interface TargetStore {
     /** Applies an entry that is not a write and so needs no decision, such as a purge marker. */
     void applyEntry(Mutation entry);
 
+    /**
+     * Signals that a range of rule 9 continues in a later call. Until {@link #resumeCommit}, the store commits none of it,
+     * and delays local writes to the keys whose bodies it omits. If the partition is stopped first, none of it commits.
+     *
+     * @param resolved the range's entries that were passed since the last call
+     */
+    void suspendCommit(List<Mutation> resolved);
+
+    void resumeCommit();
+
     /** Returns the memory of the uncommitted changes. Its growth during a call is the cost of that call. */
     long getPendingBytes();
 

@@ -86,14 +86,23 @@ public final class InboundPacer {
             pendingBatches.add(new PendingBatch(session, lastSequence, sizeBytes, nowNanos, guaranteedCount > 0));
             addUncommittedBytes(pendingBatches.getLast(), sizeBytes);
         }
-        chargeMutations(batch.mutations().size());
+        consumeGuarantee(batch.mutations().size());
     }
 
     void chargeMutations(int mutationCount) {
+        consumeGuarantee(mutationCount);
+        chargeTimeSlice(mutationCount);
+    }
+
+    /** Charges a step of a batch, which {@link #recordBatch} does not do. */
+    void chargeTimeSlice(int mutationCount) {
+        workQueue.consumeItems(mutationCount);
+    }
+
+    private void consumeGuarantee(int mutationCount) {
         if (guaranteedCount > 0) {
             guaranteedCount -= mutationCount;
         }
-        workQueue.consumeItems(mutationCount);
     }
 
     private long getWindowBytes() {

@@ -7,7 +7,6 @@ import io.twinsite.model.StreamPosition;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.wire.Message;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Receives one partition's stream from one remote node, from a handshake until either side closes it. */
@@ -53,37 +52,25 @@ final class InboundSession {
         return assembler.hasFragments();
     }
 
-    /**
-     * Resolves the mutations beyond the checkpoint; the others are duplicates (rule 4). Returns the number of those that
-     * it took before the store had used {@code allowanceBytes}, at least 1. A batch with omitted bodies commits as a whole,
-     * so its further writes are deferred instead.
-     */
-    int applyBatch(List<Mutation> mutations, ConflictResolver resolver, long allowanceBytes) {
-        long limitBytes = target.getPendingBytes() + allowanceBytes;
-        boolean isDeferring = false;
-        long firstSequence = mutations.getFirst().sequence();
+    /** Throws {@link MalformedDataException} unless {@code batch} continues or repeats the stream. */
+    void requireNoGap(Message.Batch batch) {
+        long firstSequence = batch.mutations().getFirst().sequence();
         if (firstSequence > receivedSequence + 1) {
             throw new MalformedDataException("stream has a gap: partition=%d, sequence=%d, expected=%d"
                     .formatted(partition, firstSequence, receivedSequence + 1));
         }
-        for (int index = 0; index < mutations.size(); index++) {
-            if (!isDeferring && target.getPendingBytes() >= limitBytes) {
-                if (mutations.stream().noneMatch(mutation -> mutation.kind().isBodyOmitted())) {
-                    return index;
-                }
-                isDeferring = true;
-            }
-            Mutation mutation = mutations.get(index);
-            if (mutation.isSessionDictionary()) {
-                target.applyEntry(mutation);
-            } else if (mutation.sequence() <= receivedSequence) {
-                resolver.countDuplicate();
-            } else {
-                resolver.resolveMutation(target, mutation, isDeferring);
-                receivedSequence = mutation.sequence();
-            }
+    }
+
+    /** Resolves a mutation beyond the checkpoint; any other is a duplicate (rule 4). */
+    void applyMutation(Mutation mutation, ConflictResolver resolver, boolean mustDeferWrite) {
+        if (mutation.isSessionDictionary()) {
+            target.applyEntry(mutation);
+        } else if (mutation.sequence() <= receivedSequence) {
+            resolver.countDuplicate();
+        } else {
+            resolver.resolveMutation(target, mutation, mustDeferWrite);
+            receivedSequence = mutation.sequence();
         }
-        return mutations.size();
     }
 
     /** Returns the reassembled payload if {@code fragment} completes it, and otherwise null. */

@@ -3,6 +3,7 @@ package io.twinsite.replicator.receiver;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.TargetStore;
@@ -13,11 +14,16 @@ import io.twinsite.replicator.wire.SectionCompressor;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the inbound streams of the partitions that one shard leads. Each has at most one session. */
 public final class Receiver {
+    /** A batch continues in a later turn after this time, so that a slow shard keeps its leaderships. */
+    private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Site sourceSite;
+    private final NodeClock clock;
     private final SectionCompressor compressor;
     private final ConflictResolver resolver = new ConflictResolver();
     private final @Nullable TargetStore[] targets;
@@ -27,7 +33,12 @@ public final class Receiver {
     private final AssemblyBudget assemblyBudget = new AssemblyBudget();
     private final CommitBudget commitBudget = new CommitBudget();
 
-    public Receiver(Site sourceSite, int partitionCount, SectionCompressor compressor, InboundPacer pacer) {
+    /** The range that continues in the next turn. It ends even if its session is closed meanwhile. */
+    private @Nullable BatchResolution suspendedRange;
+
+    public Receiver(
+            Site sourceSite, int partitionCount, SectionCompressor compressor, InboundPacer pacer, NodeClock clock) {
+        this.clock = clock;
         this.sourceSite = sourceSite;
         this.compressor = compressor;
         this.pacer = pacer;
@@ -36,13 +47,16 @@ public final class Receiver {
     }
 
     public void startStream(int partition, TargetStore target) {
-        closeSession(partition);
+        stopStream(partition);
         targets[partition] = target;
     }
 
     public void stopStream(int partition) {
         closeSession(partition);
         targets[partition] = null;
+        if (suspendedRange != null && suspendedRange.session.partition == partition) {
+            suspendedRange = null;
+        }
     }
 
     /** Drops the sessions of a link that was reset. Their sources see the reset too, and need no message. */
@@ -56,6 +70,11 @@ public final class Receiver {
 
     /** Returns whether {@link #handleMessage} may take {@code message} now. */
     public boolean canHandleMessage(Message.ToTarget message) {
+        if (suspendedRange != null
+                && (message.partition() == suspendedRange.session.partition
+                        || (message instanceof Message.Batch batch && BatchResolution.isRange(batch)))) {
+            return false;
+        }
         InboundSession session = sessions[message.partition()];
         return session == null || (pacer.canDeliver(session.target, message) && hasMemory(session, message));
     }
@@ -100,8 +119,28 @@ public final class Receiver {
         assemblyBudget.releaseMessage(session);
         long initialBytes = session.target.getPendingBytes();
         List<Message> remainder = handleData(session, message, nowNanos);
-        commitBudget.chargeBytes(session, session.target.getPendingBytes() - initialBytes);
+        chargeCost(session, session.target.getPendingBytes() - initialBytes);
         return remainder;
+    }
+
+    public boolean hasSuspendedRange() {
+        return suspendedRange != null;
+    }
+
+    /** Continues the range that an earlier turn has left incomplete, if there is one. */
+    public void continueRange(long nowNanos) {
+        BatchResolution range = suspendedRange;
+        if (range == null) {
+            return;
+        }
+        suspendedRange = null;
+        TargetStore target = range.session.target;
+        long initialBytes = target.getPendingBytes();
+        var _ = resolveBatch(range, nowNanos);
+        chargeCost(range.session, target.getPendingBytes() - initialBytes);
+        if (suspendedRange == null) {
+            target.resumeCommit();
+        }
     }
 
     public void acknowledgeCheckpoints(long nowNanos) {
@@ -166,19 +205,39 @@ public final class Receiver {
 
     private List<Message> handleData(InboundSession session, Message message, long nowNanos) {
         if (message instanceof Message.Batch batch) {
-            List<Mutation> mutations = batch.mutations();
-            int count = session.applyBatch(mutations, resolver, commitBudget.getAllowanceBytes(batch.sizeBytes()));
-            if (count < mutations.size()) {
-                pacer.recordBatch(session, new Message.Batch(batch.partition(), mutations.subList(0, count)), nowNanos);
-                return List.of(
-                        new Message.Batch(batch.partition(), List.copyOf(mutations.subList(count, mutations.size()))));
-            }
-            pacer.recordBatch(session, batch, nowNanos);
+            session.requireNoGap(batch);
+            return resolveBatch(
+                    new BatchResolution(session, batch, commitBudget.getAllowanceBytes(batch.sizeBytes())), nowNanos);
         } else if (message instanceof Message.Bodies bodies) {
             pacer.chargeMutations(bodies.mutations().size());
             session.bodyFetcher.storeBodies(bodies, nowNanos);
         }
         return List.of();
+    }
+
+    /** Returns the rest of a batch that ends early and is no range. */
+    private List<Message> resolveBatch(BatchResolution resolution, long nowNanos) {
+        do {
+            pacer.chargeTimeSlice(resolution.resolveStep(resolver));
+        } while (resolution.canContinue() && clock.getMonotonicNanos() - nowNanos < MAX_TURN_NANOS);
+        if (resolution.trySuspendRange()) {
+            suspendedRange = resolution;
+            return List.of();
+        }
+        Message.Batch batch = resolution.batch;
+        List<Mutation> mutations = batch.mutations();
+        int count = resolution.getResolvedCount();
+        if (count == mutations.size()) {
+            pacer.recordBatch(resolution.session, batch, nowNanos);
+            return List.of();
+        }
+        pacer.recordBatch(
+                resolution.session, new Message.Batch(batch.partition(), mutations.subList(0, count)), nowNanos);
+        return List.of(new Message.Batch(batch.partition(), List.copyOf(mutations.subList(count, mutations.size()))));
+    }
+
+    private void chargeCost(InboundSession session, long costBytes) {
+        commitBudget.chargeBytes(session, costBytes);
     }
 
     private void openSession(Link link, Message.Open open) {

@@ -114,6 +114,16 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
+    public void suspendCommit(List<Mutation> resolved) {
+        partition.getRangeGuard().suspendCommit(resolved);
+    }
+
+    @Override
+    public void resumeCommit() {
+        partition.getRangeGuard().resumeCommit();
+    }
+
+    @Override
     public long getPendingBytes() {
         return stream.getPendingBytes();
     }

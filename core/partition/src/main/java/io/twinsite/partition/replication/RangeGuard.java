@@ -1,0 +1,89 @@
+package io.twinsite.partition.replication;
+
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Keeps a range of rule 9 atomic while its resolution spans several turns. Nothing of it is proposed meanwhile, and no
+ * local write comes between a write without a body and the successor through which that is applied.
+ */
+public final class RangeGuard {
+    /** The waiting requests all start in the range's last turn. */
+    static final int MAX_WAITING_REQUESTS = 128;
+
+    private static final Response.Failure TOO_MANY_WAITING = new Response.Failure(
+            ErrorCode.OVERLOADED,
+            "too many writes wait for the other site's writes to their documents: request_count exceeds limit="
+                    + MAX_WAITING_REQUESTS);
+
+    private record Waiter(Request request, Consumer<Response> callback) {}
+
+    private final LeaderState state;
+    private final BiConsumer<Request, Consumer<Response>> submitter;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final Set<Key> guardedKeys = new HashSet<>();
+
+    public RangeGuard(LeaderState state, BiConsumer<Request, Consumer<Response>> submitter) {
+        this.state = state;
+        this.submitter = submitter;
+    }
+
+    /** Signals that the range continues in a later turn. {@code resolved} holds its entries since the last call. */
+    public void suspendCommit(List<Mutation> resolved) {
+        state.setProposalSuspended(true);
+        for (Mutation mutation : resolved) {
+            if (mutation.kind().isBodyOmitted()) {
+                guardedKeys.add(mutation.key());
+            }
+        }
+    }
+
+    /** Signals the end of a suspended range. */
+    public void resumeCommit() {
+        state.setProposalSuspended(false);
+        releaseWaiters();
+    }
+
+    /** Returns whether this has taken over {@code request}. */
+    public boolean interceptRequest(Request request, Consumer<Response> callback) {
+        if (guardedKeys.isEmpty() || request instanceof Request.Get || !guardedKeys.contains(request.key())) {
+            return false;
+        }
+        if (waiters.size() < MAX_WAITING_REQUESTS) {
+            waiters.add(new Waiter(request, callback));
+        } else {
+            callback.accept(TOO_MANY_WAITING);
+        }
+        return true;
+    }
+
+    /** Redirects the waiting requests. The leadership must have ended. */
+    public void close() {
+        releaseWaiters();
+    }
+
+    private void releaseWaiters() {
+        guardedKeys.clear();
+        while (!waiters.isEmpty()) {
+            Waiter waiter = waiters.remove();
+            if (state.isClosed()
+                    || state.getLog().isTransferringLeadership()
+                    || state.getLog().isDamaged()) {
+                waiter.callback().accept(Replies.NOT_LEADER);
+            } else {
+                submitter.accept(waiter.request(), waiter.callback());
+            }
+        }
+    }
+}
