@@ -1,12 +1,21 @@
-# One range of omitted bodies deposes a slow leader
+# One range of omitted bodies deposed a slow leader
 
 **Found by** the simulator, with shards 100 times slower than a server's. A range of 901 entries took 727 ms, so the leader
 lost its followers before the commit, and the same range then stalled each successor.
 
-**Cause.** The target resolves a range of up to 4,096 entries in one turn, because it must commit as a whole. That takes
+**Cause.** The target resolved a range of up to 4,096 entries in one turn, because it must commit as a whole. That takes
 33 ms in the simulator's model of a server.
 
-**Not fixed.** Spreading it over several turns requires that the partition holds back its own writes and proposals
-meanwhile. Shorter ranges would omit fewer bodies, and would not split those that the backlog has already discarded.
+**Fix.** After 50 ms the range continues in the next turn, even if its session has closed. Until it ends, its partition proposes
+nothing, so a failover loses all of it or none. Local writes to keys whose bodies it has omitted wait for its end: one between
+such a write and its successor would make the successor lose after its predecessor had counted as applied. Shorter ranges
+would have omitted fewer bodies, and would not split those that the backlog has already discarded.
 
-**Test.** `SlowTargetTest`, which is expected to fail.
+**Cost.** While a range spans turns, more than 128 waiting writes to its keys get a retryable refusal, and the shard's other
+ranges wait.
+
+**Still open.** The first test of this bug also had 170 KB of bodies behind the range. At that speed, reading those frames takes
+over 500 ms before any of them is resolved, which deposes the leader once or twice, until the followers' timeouts have doubled.
+Heartbeats between the frames would not help, because they must echo Raft frames that are queued behind them.
+
+**Tests.** `SlowTargetTest`, and `SlowReceiverTest`, which is expected to fail.

@@ -24,7 +24,7 @@ class SlowTargetTest {
     private static final int LARGE_WRITE_COUNT = 600;
 
     @RegisterExtension
-    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS.withBacklogBudget(1 << 20));
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS.withBacklogBudget(64 << 10));
 
     private final SimulatedCluster cluster = scenario.getCluster();
 

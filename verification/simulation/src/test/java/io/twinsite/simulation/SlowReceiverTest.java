@@ -1,0 +1,52 @@
+package io.twinsite.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.workload.Profile;
+import io.twinsite.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Shards that are 100 times slower than a server's catch up on a backlog of replaced bodies. */
+class SlowReceiverTest {
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS.withBacklogBudget(1 << 20));
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+
+    /** The 170 KB of bodies behind the range arrive at once, and reading them outlasts the election timeout. */
+    @Test
+    @ExpectedFailure(messagePattern = "term after the range")
+    void keepsLeadershipWhileReadingBurstOfFrames() {
+        Runnable healLink = scenario.cutLink();
+        var put = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, new byte[0]), Condition.NONE);
+        IntStream.range(0, 2000).forEach(_ -> scenario.executeRequest(Site.EAST, put));
+        IntStream.range(0, 600).forEach(_ -> scenario.putDocument(Site.EAST, 0));
+        cluster.setCpuSlowdownFactor(Profile.OVERLOAD.getCpuSlowdownFactor());
+        cluster.getNodes(Site.WEST).forEach(SimulatedNode::killProcess);
+        cluster.getNodes(Site.WEST).forEach(SimulatedNode::startProcess);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        long expectedTerm = getTargetTerm();
+
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        assertThat(getTargetTerm()).as("term after the range").isEqualTo(expectedTerm);
+    }
+
+    private long getTargetTerm() {
+        return cluster.listReplicas(cluster.getGroup(Site.WEST, ScenarioCluster.createKey(0)))
+                .getFirst()
+                .getRaftStatus()
+                .term();
+    }
+}
