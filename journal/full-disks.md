@@ -40,8 +40,9 @@ than the reserve, and flushes wait for space indefinitely.
 Two sites that both start below half the reserve exchange nothing. That is a margin, not physics: the lower half covers
 the writes that a node may hold unflushed, and a flush that finds no space cannot commit the trims that would free some.
 Deletes at one site restart both. With a link of one reserve per second, that test ended in such a flush in one of two
-runs; with an eighth of it, in none of 12. That is not fixed. A site that has just risen above half the reserve takes more
-than the rest before its next measurements show that, and 7 of 12 seeds exhaust a disk.
+runs; with an eighth of it, in none of 12. A site that had just risen above half the reserve took more
+than the rest before its next measurements showed that, and 7 of 12 seeds exhausted a disk. These attempts preceded the
+[fix](inbound-stream-exhausted-disk.md):
 
 | Attempt | Result |
 |---|---|

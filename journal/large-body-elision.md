@@ -10,6 +10,6 @@ link that carries the document in 4 s.
 
 **Still open.** A range commits as one entry, so documents of one partition that alternate and together exceed 28 MiB are
 not elided. Neither are keys that repeat less often than every 4,096 writes of their partition. Both need a range that
-commits in parts. The disk budget still uses the old ranges, so it discards no body of 8 MiB or more.
+commits in parts.
 
 **Tests.** `StreamMemoryTest.elidesVersionsOfLargeDocuments`, and the expected failures beside it.

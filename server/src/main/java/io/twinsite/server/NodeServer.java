@@ -207,7 +207,8 @@ final class NodeServer {
                 LOG.warn("disk space changed: level={}, free_bytes={}", level, storage.getFreeDiskBytes());
             }
             long engineBytes = storage.getDiskMonitor().getEngineBytes();
-            var _ = services.shards().updateAllShards(shard -> shard.setDiskState(level, engineBytes));
+            long headroomBytes = storage.getDiskMonitor().getHeadroomBytes();
+            var _ = services.shards().updateAllShards(shard -> shard.setDiskState(level, engineBytes, headroomBytes));
         } catch (RuntimeException failure) {
             haltNode(failure);
         }

@@ -44,6 +44,7 @@ import io.twinsite.shard.replication.ProgressExchange;
 import io.twinsite.shard.routing.Announcement;
 import io.twinsite.shard.routing.LeaderAnnouncer;
 import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.space.InboundRate;
 import io.twinsite.shard.space.SiteSpace;
 import io.twinsite.shard.space.SpaceAdmission;
 import io.twinsite.shard.space.SpaceLevel;
@@ -51,7 +52,6 @@ import io.twinsite.shard.space.SpaceReport;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DocumentTable;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -86,6 +86,7 @@ public final class Shard implements AutoCloseable {
     private final NodeHealth health;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
+    private final InboundRate inboundRate;
     private final RecordRepairer recordRepairer;
     private final RangeRepairer rangeRepairer;
     private final DamageBarrier damageBarrier;
@@ -164,6 +165,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
+        inboundRate = new InboundRate(siteSpace, raft, clock, id.count());
         storeContext.setMergeSpaceFinder(spaceAdmission::getMergeSpace);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
         requestExecutor =
@@ -264,11 +266,11 @@ public final class Shard implements AutoCloseable {
     }
 
     /** Sets the state of the node's disk. While that is full, the shard hands its leaderships to nodes that have room. */
-    public void setDiskState(SpaceLevel level, long engineBytes) {
+    public void setDiskState(SpaceLevel level, long engineBytes, long headroomBytes) {
         long replicaCount = getPartitions().stream()
                 .filter(partition -> partition.getAppliedIndex() > 0)
                 .count();
-        siteSpace.setLocalState(level, engineBytes / id.count() / Math.max(1, replicaCount));
+        siteSpace.setLocalState(level, engineBytes / id.count() / Math.max(1, replicaCount), headroomBytes);
     }
 
     public void onPeerConnected(NodeId peer, int peerShardCount) {
@@ -309,6 +311,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier.reportStoredDamage();
         raft.tick();
         admission.tick();
+        inboundRate.tick();
         damageBarrier.runStep(storeContext::tick);
         damageBarrier.runStep(replicator::tick);
         progressExchange.tick();
@@ -318,9 +321,8 @@ public final class Shard implements AutoCloseable {
         damageBarrier.runStep(rangeRepairer::tick);
         if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
             siteSpace.sendReportIfDue(
-                    storeContext.getClusterVersion().isActive(ClusterVersion.V3)
-                            ? spaceAdmission::findRecoveringPartitions
-                            : BitSet::new);
+                    storeContext.getClusterVersion().isActive(ClusterVersion.V3),
+                    spaceAdmission::findRecoveringPartitions);
         }
     }
 
@@ -487,7 +489,9 @@ public final class Shard implements AutoCloseable {
                         groupId,
                         new PartitionChangeSource(partition),
                         new PartitionTargetStore(
-                                partition, () -> spaceAdmission.canReceiveStream(groupId, isAssisting)));
+                                partition,
+                                () -> spaceAdmission.canReceiveStream(groupId, isAssisting),
+                                inboundRate.createThrottle(groupId)));
             }
         }
     }

@@ -17,7 +17,6 @@ import io.twinsite.raft.RaftSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedVolume;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,9 +54,8 @@ class BothSitesFullTest {
         resumeByDeletes(SimulatedVolume.RESERVE.reserveBytes() / 8);
     }
 
-    /** A flush that finds no space cannot commit the trims that would free some. About every second schedule shows it. */
+    /** A flush that finds no space cannot commit the trims that would free some. Without a rate limit, every second schedule shows it. */
     @Test
-    @ExpectedFailure(messagePattern = "the scenario does not end|deferredCount=")
     void deletesAtOneSiteResumeBothSitesOverFastLink() {
         for (int scheduleIndex = 0; scheduleIndex < 24; scheduleIndex++) {
             var test = new BothSitesFullTest();

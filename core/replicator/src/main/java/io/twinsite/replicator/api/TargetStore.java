@@ -85,6 +85,9 @@ public interface TargetStore {
     /** Returns the memory of the uncommitted changes. Its growth during a call is the cost of that call. */
     long getPendingBytes();
 
+    /** Reports by how much a message has raised {@link #getPendingBytes}. */
+    default void recordCost(long costBytes) {}
+
     /** Runs {@code action} when the changes so far have committed or were abandoned, which may be at once. */
     void runAfterCommit(Runnable action);
 

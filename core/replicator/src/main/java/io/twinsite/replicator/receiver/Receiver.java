@@ -238,6 +238,7 @@ public final class Receiver {
 
     private void chargeCost(InboundSession session, long costBytes) {
         commitBudget.chargeBytes(session, costBytes);
+        session.target.recordCost(costBytes);
     }
 
     private void openSession(Link link, Message.Open open) {

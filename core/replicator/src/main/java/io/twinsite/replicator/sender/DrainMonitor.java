@@ -64,6 +64,11 @@ final class DrainMonitor {
         return eliding || elisionThresholdNanos == 0;
     }
 
+    /** Returns whether a backlog that its target has refused for {@code durationNanos} has missed the time to drain. */
+    boolean isOverdue(long durationNanos) {
+        return durationNanos >= elisionThresholdNanos;
+    }
+
     long getAppendedPerSecond() {
         return appendedPerSecond;
     }

@@ -52,6 +52,7 @@ final class OutboundSession {
     private boolean streaming;
     private long sentSequence;
     private long unelidedSequence;
+    private long overdueSequence;
     private long highestSentSequence;
     private long unacknowledgedBytes;
     private @Nullable FragmentedMessage fragmentedMessage;
@@ -84,7 +85,9 @@ final class OutboundSession {
         link.addMessage(new Message.Open(partition, nonce, source.getOffer()));
     }
 
-    void startStreaming(long checkpoint) {
+    /** The entries up to {@code overdueSequence} are elided, whatever the shard's backlog. */
+    void startStreaming(long checkpoint, long overdueSequence) {
+        this.overdueSequence = overdueSequence;
         streaming = true;
         unsentDictionaries.addAll(source.listSessionDictionaries());
         sentSequence = checkpoint;
@@ -189,7 +192,8 @@ final class OutboundSession {
         if (sendDictionary()) {
             return 0;
         }
-        if (context.drainMonitor.isEliding() && getNextSequence() > unelidedSequence) {
+        if ((context.drainMonitor.isEliding() || getNextSequence() <= overdueSequence)
+                && getNextSequence() > unelidedSequence) {
             return continueRange();
         }
         rangeReader = null;

@@ -15,6 +15,8 @@ final class StreamSender {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long NOT_REFUSED = Long.MIN_VALUE;
+
     private final int partition;
     private final ChangeSource source;
     private final SenderContext context;
@@ -30,6 +32,12 @@ final class StreamSender {
 
     /** Whether the node at {@link #remoteAddress} has closed a session, and has accepted none since. */
     private boolean isRefused;
+
+    /** When the target first refused the backlog after {@link #checkpoint}. */
+    private long refusalStartNanos = NOT_REFUSED;
+
+    /** The end of a backlog that was refused for so long that it is elided. A full target may lack room for the rest. */
+    private long overdueSequence;
 
     private long leaderContactNanos;
     private long confirmedFrameNumber;
@@ -152,6 +160,7 @@ final class StreamSender {
             case Message.Opened opened -> handleOpened(current, opened, nowNanos);
             case Message.Closed _ -> {
                 isRefused = true;
+                recordRefusal(nowNanos);
                 current.onClosedByTarget();
                 retryLater(nowNanos);
             }
@@ -243,12 +252,12 @@ final class StreamSender {
     }
 
     private void startStreaming(OutboundSession current, long targetCheckpoint) {
-        checkpoint = targetCheckpoint;
+        setCheckpoint(targetCheckpoint);
         commitTimes.removeThrough(checkpoint);
         timer.recordCheckpoint(checkpoint);
         releasedSequence = Math.min(releasedSequence, targetCheckpoint);
         backoffNanos = MIN_BACKOFF_NANOS;
-        current.startStreaming(targetCheckpoint);
+        current.startStreaming(targetCheckpoint, overdueSequence);
         if (earlyAcknowledgement != null) {
             handleAcknowledgement(current, earlyAcknowledgement);
         }
@@ -261,11 +270,28 @@ final class StreamSender {
             earlyAcknowledgement = acknowledgement;
         } else if (acknowledged >= checkpoint && acknowledged <= source.getLastSequence() && !current.isObsolete()) {
             context.drainMonitor.recordDrained(acknowledged - checkpoint, current.acknowledgeBatches(acknowledged));
-            checkpoint = acknowledged;
+            setCheckpoint(acknowledged);
             commitTimes.removeThrough(checkpoint);
             timer.recordCheckpoint(checkpoint);
             releasedSequence = Math.min(acknowledgement.releasedSequence(), acknowledged);
             source.releaseMutations(releasedSequence);
+        }
+    }
+
+    private void setCheckpoint(long newCheckpoint) {
+        if (newCheckpoint != checkpoint) {
+            refusalStartNanos = NOT_REFUSED;
+        }
+        checkpoint = newCheckpoint;
+    }
+
+    private void recordRefusal(long nowNanos) {
+        if (countAfter(checkpoint) == 0) {
+            refusalStartNanos = NOT_REFUSED;
+        } else if (refusalStartNanos == NOT_REFUSED) {
+            refusalStartNanos = nowNanos;
+        } else if (context.drainMonitor.isOverdue(nowNanos - refusalStartNanos)) {
+            overdueSequence = source.getLastSequence();
         }
     }
 

@@ -12,6 +12,7 @@ import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.replicator.api.MetadataResult;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.shard.space.InboundAdmission;
+import io.twinsite.shard.space.InboundThrottle;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,8 +27,10 @@ public final class PartitionTargetStore implements TargetStore {
     private final InboundStream stream;
     private final MissingBodies missingBodies;
     private final InboundAdmission admission;
+    private final InboundThrottle throttle;
 
-    public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace) {
+    public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace, InboundThrottle throttle) {
+        this.throttle = throttle;
         this.partition = partition;
         this.admission = new InboundAdmission(hasDiskSpace);
         this.stream = partition.getInboundStream();
@@ -79,7 +82,12 @@ public final class PartitionTargetStore implements TargetStore {
 
     @Override
     public boolean isOverloaded() {
-        return stream.isStorageOverloaded();
+        return stream.isStorageOverloaded() || (throttle.mustWait() && admission.hasDiskSpace());
+    }
+
+    @Override
+    public void recordCost(long costBytes) {
+        throttle.recordCost(costBytes);
     }
 
     @Override

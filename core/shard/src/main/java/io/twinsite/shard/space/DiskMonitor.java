@@ -58,6 +58,11 @@ public final class DiskMonitor {
         return new DiskUsage(applyInjectedFault(getFreeBytes()), reserve.reserveBytes(), engineBytes);
     }
 
+    /** Returns the free space above {@link SpaceLevel#EXHAUSTED}. Thread-safe. */
+    public long getHeadroomBytes() {
+        return Math.max(0, getFreeBytes() - reserve.getThresholdBytes(SpaceLevel.EXHAUSTED));
+    }
+
     /** Updates and returns the level. Call it from one thread, every {@link #POLL_INTERVAL}. */
     public SpaceLevel pollLevel(WriteAheadLog wal, StorageEngine engine) {
         long allocatedBytes = volume.getPreallocatedBytes();

@@ -58,7 +58,7 @@ public record DiskReserve(long reserveBytes, long preallocatedBytes) {
         return preallocatedBytes / 8;
     }
 
-    private long getThresholdBytes(SpaceLevel level) {
+    long getThresholdBytes(SpaceLevel level) {
         return switch (level) {
             case AVAILABLE -> 0;
             case FULL -> reserveBytes;

@@ -27,6 +27,10 @@ public final class InboundAdmission {
         return true;
     }
 
+    public boolean hasDiskSpace() {
+        return hasDiskSpace.getAsBoolean();
+    }
+
     public boolean admitMutations() {
         hasRefusedMutations = !hasDiskSpace.getAsBoolean();
         return !hasRefusedMutations;

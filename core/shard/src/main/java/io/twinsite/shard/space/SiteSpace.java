@@ -33,10 +33,12 @@ public final class SiteSpace {
     private final Map<Integer, ReceivedReport> reportsByNode = new TreeMap<>();
     private final Map<Integer, BitSet> recoveringPartitionsByNode = new HashMap<>();
     private List<NodeId> peers = List.of();
-    private SpaceReport localReport = new SpaceReport(SpaceLevel.AVAILABLE, 0, new BitSet());
+    private SpaceReport localReport =
+            new SpaceReport(SpaceLevel.AVAILABLE, 0, SpaceReport.UNKNOWN_HEADROOM, new BitSet());
     private long nextReportNanos;
     private long largerSinceNanos;
     private boolean hasFullNode;
+    private long minHeadroomBytes = SpaceReport.UNKNOWN_HEADROOM;
 
     public SiteSpace(NodeId self, NodeClock clock, PeerShards peerShards) {
         this.self = self;
@@ -51,8 +53,8 @@ public final class SiteSpace {
                 .toList();
     }
 
-    public void setLocalState(SpaceLevel level, long bytesPerReplica) {
-        var report = new SpaceReport(level, bytesPerReplica, new BitSet());
+    public void setLocalState(SpaceLevel level, long bytesPerReplica, long headroomBytes) {
+        var report = new SpaceReport(level, bytesPerReplica, headroomBytes, new BitSet());
         if (report.level() != localReport.level()) {
             nextReportNanos = clock.getMonotonicNanos();
         }
@@ -71,13 +73,15 @@ public final class SiteSpace {
         updateSummary();
     }
 
-    public void sendReportIfDue(Supplier<BitSet> recoveringPartitionFinder) {
+    public void sendReportIfDue(boolean isVersion3Active, Supplier<BitSet> recoveringPartitionFinder) {
         long nowNanos = clock.getMonotonicNanos();
         if (nowNanos - nextReportNanos >= 0) {
-            BitSet recovering = hasFullNode ? recoveringPartitionFinder.get() : new BitSet();
+            BitSet recovering = hasFullNode && isVersion3Active ? recoveringPartitionFinder.get() : new BitSet();
             nextReportNanos =
                     nowNanos + (recovering.isEmpty() ? REPORT_INTERVAL_NANOS : RECOVERY_REPORT_INTERVAL_NANOS);
-            byte[] frame = new SpaceReport(localReport.level(), localReport.bytesPerReplica(), recovering).encode();
+            byte[] frame = new SpaceReport(
+                            localReport.level(), localReport.bytesPerReplica(), localReport.headroomBytes(), recovering)
+                    .encode(isVersion3Active);
             peers.forEach(peer -> peerShards.sendToNode(peer, FrameKind.SPACE_REPORT, frame));
         }
     }
@@ -101,6 +105,18 @@ public final class SiteSpace {
     boolean canCommitBelow(int nodeNumber, int partition, SpaceLevel limit) {
         BitSet recovering = recoveringPartitionsByNode.get(nodeNumber);
         return !getLevel(nodeNumber).isAtLeast(limit) && (recovering == null || !recovering.get(partition));
+    }
+
+    long getMinHeadroomBytes() {
+        return minHeadroomBytes;
+    }
+
+    /** Assumes the local value for a node that reports none. */
+    long getHeadroomBytes(int nodeNumber) {
+        ReceivedReport received = reportsByNode.get(nodeNumber);
+        return received == null || received.report().headroomBytes() == SpaceReport.UNKNOWN_HEADROOM
+                ? localReport.headroomBytes()
+                : received.report().headroomBytes();
     }
 
     private SpaceLevel getLevel(int nodeNumber) {
@@ -133,6 +149,9 @@ public final class SiteSpace {
         if (!localReport.level().isAtLeast(SpaceLevel.CRITICAL) || !isLargerThanPeers()) {
             largerSinceNanos = nowNanos;
         }
+        minHeadroomBytes = reportsByNode.keySet().stream()
+                .mapToLong(this::getHeadroomBytes)
+                .reduce(localReport.headroomBytes(), Math::min);
         boolean hadFullNode = hasFullNode;
         hasFullNode = localReport.level() != SpaceLevel.AVAILABLE
                 || reportsByNode.values().stream()

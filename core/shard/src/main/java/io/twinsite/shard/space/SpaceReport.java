@@ -10,9 +10,12 @@ import java.util.List;
  * The state of a node's disk, which each shard sends to its site's other nodes.
  *
  * @param bytesPerReplica the size of the node's engine, divided by the number of its replicas
+ * @param headroomBytes see {@link DiskMonitor#getHeadroomBytes}. {@link #UNKNOWN_HEADROOM} before cluster version 3
  * @param recoveringPartitions the sending shard's replicas that do not count toward a quorum yet. Empty unless the site has a full node and cluster version 3
  */
-public record SpaceReport(SpaceLevel level, long bytesPerReplica, BitSet recoveringPartitions) {
+public record SpaceReport(SpaceLevel level, long bytesPerReplica, long headroomBytes, BitSet recoveringPartitions) {
+    static final long UNKNOWN_HEADROOM = Long.MAX_VALUE;
+
     private static final int FORMAT_VERSION = 1;
     private static final List<SpaceLevel> LEVELS = List.of(SpaceLevel.values());
 
@@ -24,18 +27,20 @@ public record SpaceReport(SpaceLevel level, long bytesPerReplica, BitSet recover
             throw new MalformedDataException(
                     "unknown space report: version=%d, level=%d".formatted(version, levelCode));
         }
-        return new SpaceReport(
-                LEVELS.get(levelCode),
-                reader.readVarLong(),
-                reader.hasRemaining() ? BitSet.valueOf(reader.readBytes()) : new BitSet());
+        SpaceLevel level = LEVELS.get(levelCode);
+        long bytesPerReplica = reader.readVarLong();
+        return reader.hasRemaining()
+                ? new SpaceReport(level, bytesPerReplica, reader.readVarLong(), BitSet.valueOf(reader.readBytes()))
+                : new SpaceReport(level, bytesPerReplica, UNKNOWN_HEADROOM, new BitSet());
     }
 
-    public byte[] encode() {
+    public byte[] encode(boolean isVersion3Active) {
         var writer = new ByteWriter();
         writer.writeByte(FORMAT_VERSION);
         writer.writeByte(LEVELS.indexOf(level));
         writer.writeVarLong(bytesPerReplica);
-        if (!recoveringPartitions.isEmpty()) {
+        if (isVersion3Active) {
+            writer.writeVarLong(headroomBytes);
             writer.writeBytes(recoveringPartitions.toByteArray());
         }
         return writer.toByteArray();

@@ -35,6 +35,7 @@ import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.TargetStore;
+import io.twinsite.shard.space.InboundThrottle;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
@@ -338,7 +339,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0]);
         partition.onLeadershipAcquired(partition.getAppliedIndex());
-        TargetStore target = new PartitionTargetStore(partition, () -> true);
+        TargetStore target = new PartitionTargetStore(partition, () -> true, InboundThrottle.NONE);
         replicator.startPartition(
                 0, new PartitionChangeSource(partition), isEarlierRelease ? omitReverseSequence(target) : target);
     }

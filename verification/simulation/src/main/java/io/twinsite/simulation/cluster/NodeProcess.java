@@ -287,7 +287,8 @@ public final class NodeProcess {
     private void pollDisk() {
         var level = diskMonitor.pollLevel(wal, engine);
         scheduler.addCoverage("disk." + level.name().toLowerCase(Locale.ROOT), 1);
-        shards.forEach(shard -> shard.setDiskState(level, diskMonitor.getEngineBytes()));
+        shards.forEach(
+                shard -> shard.setDiskState(level, diskMonitor.getEngineBytes(), diskMonitor.getHeadroomBytes()));
         scheduler.scheduleAfter(DiskMonitor.POLL_INTERVAL.toNanos(), () -> runStep(this::pollDisk));
     }
 
