@@ -63,8 +63,9 @@ public final class Simulation {
     private Simulation(long seed, int nodesPerSite, Consumer<String> logger) {
         this.logger = logger;
         scheduler = new Scheduler(seed);
-        cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite));
         var profile = Profile.ofSeed(seed);
+        cluster = new SimulatedCluster(
+                scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite, profile.getDataScale()));
         cluster.setCpuSlowdownFactor(profile.getCpuSlowdownFactor());
         isPlanned = Math.floorMod(seed, PLANNED_RUN_PERIOD) == PLANNED_RUN_PERIOD - 1;
         invariants = new Invariants(cluster);
@@ -101,6 +102,7 @@ public final class Simulation {
                 ? PlacementSettings.DEFAULTS
                 : cluster.getSettings().placement();
         cluster.enableCoordinators(placement.replacementDelay());
+        cluster.enableSalvageForwarders();
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         if (hasDegradationTrial) {
             runFor(DegradationTrial.PREPARATION_TIME);
@@ -177,14 +179,18 @@ public final class Simulation {
         while (quiescentCount < QUIESCENT_CHECK_COUNT) {
             runFor(CHECK_INTERVAL);
             var busyGroup = Quiescence.findBusyGroup(cluster);
-            quiescentCount = workload.isIdle() && busyGroup.isEmpty() ? quiescentCount + 1 : 0;
+            boolean hasPendingSalvage = cluster.getNodes().stream()
+                    .anyMatch(node -> node.getSalvage().hasPendingFiles());
+            quiescentCount = workload.isIdle() && busyGroup.isEmpty() && !hasPendingSalvage ? quiescentCount + 1 : 0;
             if (quiescentCount == 0 && scheduler.getNowNanos() > deadlineNanos) {
                 throw busyGroup
                         .map(group -> new Violation(
                                 "liveness: a partition is busy 60 s after the faults ended",
                                 Quiescence.describeReplicas(cluster, group).toArray()))
                         .orElseGet(() -> new Violation(
-                                "liveness: a request is unanswered or refused 60 s after the faults ended"));
+                                hasPendingSalvage
+                                        ? "liveness: salvaged writes are not reinserted 60 s after the faults ended"
+                                        : "liveness: a request is unanswered or refused 60 s after the faults ended"));
             }
         }
     }

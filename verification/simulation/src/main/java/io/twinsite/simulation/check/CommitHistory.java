@@ -1,23 +1,30 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,21 +40,112 @@ final class CommitHistory implements Invariant {
     private @Nullable Disaster latestDisaster;
     private long disasterNanos;
 
+    /** The history since the first boot, which is this one unless it starts after a disaster. */
+    private final CommitHistory firstHistory;
+
+    private final Map<GroupId, NavigableSet<Long>> disasterTimesByGroup = new HashMap<>();
+    private boolean isAbandoned;
+
     private static final class Positions {
         long changeSequence;
         long lastDeleteSequence;
         long streamSequence;
+        long appliedIndex;
+        boolean isRebuilding;
+        long lastRebuildNanos;
     }
 
     CommitHistory(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
+        this.firstHistory = this;
+    }
+
+    private CommitHistory(CommitHistory firstHistory, Replica leader) {
+        this.cluster = firstHistory.cluster;
+        this.scheduler = cluster.getScheduler();
+        this.firstHistory = firstHistory;
+        groupsWithDisaster.addAll(cluster.getGroups());
+        groupsWithDisaster.remove(leader.group());
+        var status = leader.getQueries().getStatus();
+        var positions = positionsByGroup.computeIfAbsent(leader.group(), _ -> new Positions());
+        positions.changeSequence = status.changeSequence();
+        positions.streamSequence = status.trimmedSequence();
+        for (var document : leader.listDocuments()) {
+            var metadata = document.metadata();
+            getDocument(leader.group().site(), document.key())
+                    .setInitialState(new DocumentHistory.State(
+                            0,
+                            metadata.changeSequence(),
+                            metadata.deleted() ? Change.Kind.DELETE : Change.Kind.PUT,
+                            metadata.version(),
+                            metadata.cas()));
+        }
+    }
+
+    /**
+     * Starts the history of one branch from the documents and the backlog of {@code leader}, unless those are damaged.
+     * Only the leader's group counts as intact in it.
+     */
+    static Optional<CommitHistory> tryStartBranch(CommitHistory firstHistory, Replica leader) {
+        try {
+            return Optional.of(new CommitHistory(firstHistory, leader));
+        } catch (DamagedDocumentException | DamagedPartitionException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether this is the history of one branch, which starts after a disaster. */
+    boolean isAfterDisaster() {
+        return !firstHistory.equals(this);
+    }
+
+    /** Records that the branch will apply nothing more. */
+    void abandonBranch() {
+        isAbandoned = true;
+    }
+
+    /** Returns whether {@code group} will apply everything that it has committed. */
+    boolean isContinued(GroupId group) {
+        return isIntact(group) && !isAbandoned;
+    }
+
+    /** Returns the time of the first disaster in {@code group} at or after {@code startNanos}, or else of its last. */
+    long findDisasterNanos(GroupId group, long startNanos) {
+        var times = firstHistory.disasterTimesByGroup.getOrDefault(group, new TreeSet<>(Set.of(0L)));
+        return Objects.requireNonNullElse(times.ceiling(startNanos), times.getLast());
+    }
+
+    /** Returns whether a change of {@code id} at {@code commitNanos} may belong to a rebuild, which can lower versions. */
+    boolean mayBeRebuilt(DocumentId id, long commitNanos) {
+        var positions = positionsByGroup.get(cluster.getGroup(id.site(), id.key()));
+        return positions != null && commitNanos <= positions.lastRebuildNanos;
+    }
+
+    /** Returns whether {@code document} has the content of its version, as far as that is recorded. */
+    boolean hasStreamedContent(Document document) {
+        Version version = document.metadata().version();
+        CommitHistory origin = firstHistory.isIntact(version.site(), document.key()) ? firstHistory : this;
+        Mutation write = origin.findStreamedWrite(document.key(), version);
+        if (firstHistory.isIntact(version.site(), document.key())) {
+            return write != null && write.content().equals(document.content());
+        }
+        // A site that went backward can issue a version twice, and a backlog can lack a body.
+        return write == null
+                || write.kind().isBodyOmitted()
+                || write.content().equals(document.content())
+                || !isAfterDisaster()
+                || firstHistory.findStreamedWrite(document.key(), version) != null;
     }
 
     void recordDisaster(Disaster disaster) {
         latestDisaster = disaster;
         groupsWithDisaster.addAll(disaster.groups());
         disasterNanos = scheduler.getNowNanos();
+        disaster.groups()
+                .forEach(group -> disasterTimesByGroup
+                        .computeIfAbsent(group, _ -> new TreeSet<>())
+                        .add(disasterNanos));
     }
 
     /** Returns the time of the latest disaster. */
@@ -100,6 +198,7 @@ final class CommitHistory implements Invariant {
             return;
         }
         var positions = positionsByGroup.computeIfAbsent(replica.group(), _ -> new Positions());
+        recordRebuild(replica, positions);
         var page =
                 replica.getQueries().readChanges(ChangeCursor.ofSequence(positions.changeSequence), Integer.MAX_VALUE);
         for (var change : page.changes()) {
@@ -128,6 +227,17 @@ final class CommitHistory implements Invariant {
                         replica,
                         mutation);
                 recordMutation(site, mutation);
+            }
+        }
+    }
+
+    private void recordRebuild(Replica replica, Positions positions) {
+        if (isAfterDisaster() && replica.partition().getAppliedIndex() > positions.appliedIndex) {
+            positions.appliedIndex = replica.partition().getAppliedIndex();
+            boolean wasRebuilding = positions.isRebuilding;
+            positions.isRebuilding = replica.getQueries().getStatus().recoveryState() == RecoveryState.REBUILDING;
+            if (wasRebuilding || positions.isRebuilding) {
+                positions.lastRebuildNanos = scheduler.getNowNanos();
             }
         }
     }

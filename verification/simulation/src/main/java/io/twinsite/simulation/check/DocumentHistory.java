@@ -22,9 +22,14 @@ final class DocumentHistory {
         }
     }
 
-    /** Returns the states in commit order; the first is the absent document. */
+    /** Returns the states in commit order; the first is the absent document, or the initial state of a branch. */
     List<State> getStates() {
         return states;
+    }
+
+    /** Sets the state with which a branch starts after a disaster. */
+    void setInitialState(State state) {
+        states.set(0, state);
     }
 
     /** Returns this site's writes in stream order. */

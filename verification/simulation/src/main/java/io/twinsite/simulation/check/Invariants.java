@@ -15,6 +15,8 @@ public final class Invariants implements Invariant {
     private final RaftSafety raftSafety = new RaftSafety();
     private final Routing routing;
     private final RecoveryRecords recoveryRecords;
+    private final RecoveredBranches branches;
+    private final LockDeadline lockDeadline;
     private final SimulatedCluster cluster;
     private List<Invariant> invariants;
 
@@ -23,6 +25,8 @@ public final class Invariants implements Invariant {
         history = new CommitHistory(cluster);
         routing = new Routing(cluster, history);
         recoveryRecords = new RecoveryRecords(cluster, history);
+        branches = new RecoveredBranches(cluster, history);
+        lockDeadline = new LockDeadline(cluster, history);
         invariants = List.of(
                 raftSafety,
                 history,
@@ -31,13 +35,15 @@ public final class Invariants implements Invariant {
                 new WriteOutcomes(cluster, history),
                 new ExactlyOneVerdict(cluster, history),
                 new LockExclusion(cluster.getScheduler(), history),
-                new LockDeadline(cluster, history),
+                lockDeadline,
                 new Convergence(cluster, history),
                 new ClockCorrection(cluster, history),
                 new FeedCopies(cluster, history),
                 new ConflictFeeds(cluster, history),
                 new RecoveryReads(cluster.getScheduler(), history),
                 recoveryRecords,
+                branches,
+                new SurvivingWrites(cluster, history, branches),
                 routing);
     }
 
@@ -56,6 +62,8 @@ public final class Invariants implements Invariant {
     public void recordDisaster(Disaster disaster) {
         recoveryRecords.recordDisaster();
         raftSafety.recordDisaster(disaster);
+        branches.recordDisaster(disaster);
+        lockDeadline.recordDisaster(disaster);
         history.recordDisaster(disaster);
     }
 

@@ -45,7 +45,10 @@ final class Linearizability implements Invariant {
             checkOperation(operation, Long.MAX_VALUE);
         } catch (Violation violation) {
             var group = cluster.getGroup(operation.site(), operation.getKey());
-            var replicas = cluster.listReplicas(group);
+            var replicas = cluster.listReplicas(group).stream()
+                    .filter(replica ->
+                            operation.branch() == null || replica.getBranch().equals(operation.branch()))
+                    .toList();
             GroupStatus latest = replicas.stream()
                     .map(Replica::getRaftStatus)
                     .max(Comparator.comparingLong(GroupStatus::commitIndex))
@@ -84,7 +87,7 @@ final class Linearizability implements Invariant {
     @Override
     public void onQuiescence() {
         earlyAnswers.forEach(answer -> Violation.checkThat(
-                !history.isIntact(answer.group()), "P1: an answer's commit index was never applied", answer));
+                !history.isContinued(answer.group()), "P1: an answer's commit index was never applied", answer));
     }
 
     // A voter that is stopped or recovering may have synced the entry before its fault.
@@ -96,7 +99,7 @@ final class Linearizability implements Invariant {
                         replica.getShard().getRaft().getDurableIndex(status.groupId()) < status.commitIndex())
                 .map(replica -> replica.node().getId().number())
                 .toList();
-        return membership.isQuorum(node -> !lackingNodes.contains(node));
+        return Quorums.isQuorum(membership, node -> !lackingNodes.contains(node));
     }
 
     private void checkOperation(Operation operation, long maxChangeSequence) {
@@ -127,13 +130,10 @@ final class Linearizability implements Invariant {
                         && state.version().equals(metadata.version())
                         && state.isDeleted() == metadata.deleted());
         Violation.checkThat(wasCurrent, "P2: a read returned a stale or uncommitted document", operation, states);
-        if (history.isIntact(metadata.version().site(), document.key())) {
-            var write = history.findStreamedWrite(document.key(), metadata.version());
-            Violation.checkThat(
-                    write != null && write.content().equals(document.content()),
-                    "P2: a read returned content that its version never had",
-                    operation);
-        }
+        Violation.checkThat(
+                history.hasStreamedContent(document),
+                "P2: a read returned content that its version never had",
+                operation);
     }
 
     private static void checkWrite(Operation operation, Response.Written written, List<State> states) {

@@ -3,12 +3,15 @@ package io.twinsite.simulation.check;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.state.Table;
+import io.twinsite.simulation.cluster.Branch;
+import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -40,6 +43,8 @@ final class LockDeadline implements Invariant {
     private final Map<GroupId, Map<Key, Long>> lockTimeoutsByGroup = new HashMap<>();
     private final Map<GroupId, Map<QueueEntry, EntryTimeout>> entryTimeoutsByGroup = new HashMap<>();
     private final Map<DocumentId, IdentityHashMap<Request, LockAttempt>> pendingLocksByDocument = new HashMap<>();
+
+    private final Map<GroupId, Branch> branchesByGroup = new HashMap<>();
 
     /** Positions restart with each queue, so the value is part of an entry's identity. */
     private record QueueEntry(Key key, long position, int valueHash) {}
@@ -106,11 +111,11 @@ final class LockDeadline implements Invariant {
                     && !operation.hasErrorCode(ErrorCode.AMBIGUOUS);
             if (!attempt.isRefused) {
                 recordCommittedEntries(operation.site(), lock.key());
+                // After a disaster, the document may have a longer lock from an earlier time.
+                long durationMillis =
+                        history.isIntact(operation.site(), lock.key()) ? lock.durationMillis() : Limits.MAX_LOCK_MILLIS;
                 getLockTimeouts(cluster.getGroup(operation.site(), lock.key()))
-                        .merge(
-                                lock.key(),
-                                MAX_DELAY.plusMillis(lock.durationMillis()).toNanos(),
-                                Math::max);
+                        .merge(lock.key(), MAX_DELAY.plusMillis(durationMillis).toNanos(), Math::max);
             }
             pendingLocks.remove(lock);
         }
@@ -119,23 +124,33 @@ final class LockDeadline implements Invariant {
     @Override
     public void onTimeElapsed(long elapsedNanos) {
         for (GroupId group : cluster.getGroups()) {
-            if (history.isIntact(group)) {
-                cluster.findLeader(group)
-                        .filter(LockDeadline::hasQuorum)
-                        .ifPresent(leader -> checkDeadlines(leader, elapsedNanos));
-            }
+            cluster.findLeader(group)
+                    .filter(LockDeadline::hasQuorum)
+                    .ifPresent(leader -> checkDeadlines(leader, elapsedNanos));
         }
+    }
+
+    /** Locks and queues of an earlier time can return, so their timeouts start again. */
+    void recordDisaster(Disaster disaster) {
+        disaster.groups().forEach(this::resetTimeouts);
+    }
+
+    private void resetTimeouts(GroupId group) {
+        getLockTimeouts(group).clear();
+        getEntryTimeouts(group).clear();
     }
 
     /** A leader stays in office while the voter that it needs receives a snapshot, but cannot commit. */
     private static boolean hasQuorum(Replica leader) {
         var status = leader.getRaftStatus();
-        long availableCount = status.followers().stream()
-                .filter(follower -> status.membership().isVoter(follower.nodeId()))
-                .filter(follower ->
-                        follower.isReachable() && !follower.isRecovering() && !follower.isReceivingSnapshot())
-                .count();
-        return 1 + availableCount >= status.membership().getQuorumSize();
+        return Quorums.isQuorum(
+                status.membership(),
+                node -> node == leader.node().getId().number()
+                        || status.followers().stream()
+                                .anyMatch(follower -> follower.nodeId() == node
+                                        && follower.isReachable()
+                                        && !follower.isRecovering()
+                                        && !follower.isReceivingSnapshot()));
     }
 
     private Map<Key, Long> getLockTimeouts(GroupId group) {
@@ -151,6 +166,10 @@ final class LockDeadline implements Invariant {
     }
 
     private void checkDeadlines(Replica leader, long elapsedNanos) {
+        Branch previousBranch = branchesByGroup.put(leader.group(), leader.getBranch());
+        if (!history.isIntact(leader.group()) && !leader.getBranch().equals(previousBranch)) {
+            resetTimeouts(leader.group());
+        }
         getLockTimeouts(leader.group()).replaceAll((_, timeoutNanos) -> timeoutNanos - elapsedNanos);
         getEntryTimeouts(leader.group()).values().forEach(timeout -> timeout.subtractTime(elapsedNanos));
         checkLocks(leader);
@@ -193,11 +212,11 @@ final class LockDeadline implements Invariant {
 
     /** Orders the entries of {@code key} relative to a lock request, also between polls and without a leader. */
     private void recordCommittedEntries(Site site, Key key) {
-        if (!history.isIntact(site, key)) {
-            return;
-        }
+        GroupId group = cluster.getGroup(site, key);
         try {
-            cluster.listReplicas(cluster.getGroup(site, key)).stream()
+            cluster.listReplicas(group).stream()
+                    .filter(replica ->
+                            history.isIntact(group) || replica.partition().isLeader())
                     .max(Comparator.comparingLong(replica -> getStorage(replica).getAppliedIndex()))
                     .ifPresent(replica -> recordEntries(
                             replica,

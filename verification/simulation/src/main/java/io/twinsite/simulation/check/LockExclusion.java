@@ -34,6 +34,9 @@ final class LockExclusion implements Invariant {
 
     @Override
     public void onOperationCompleted(Operation operation) {
+        if (!history.isIntact(operation.site(), operation.getKey())) {
+            return;
+        }
         if (operation.request() instanceof Request.Lock lock
                 && operation.response() instanceof Response.LockGranted granted) {
             long expiryNanos = operation.startNanos() + TimeUnit.MILLISECONDS.toNanos(lock.durationMillis());
@@ -76,7 +79,7 @@ final class LockExclusion implements Invariant {
     private Optional<DocumentHistory.State> findNextState(Grant grant) {
         var site = grant.operation().site();
         return history.getDocument(site, grant.operation().getKey()).getStates().stream()
-                .filter(state -> history.isIntact(site, grant.operation().getKey()) && state.cas() > grant.lockedCas())
+                .filter(state -> state.cas() > grant.lockedCas())
                 .findFirst();
     }
 }

@@ -1,10 +1,9 @@
 package io.twinsite.simulation.check;
 
 import io.twinsite.partition.api.PartitionStatus;
-import io.twinsite.raft.RecoveryEpochs;
 import io.twinsite.shard.peer.NodeId;
+import io.twinsite.simulation.cluster.Branch;
 import io.twinsite.simulation.cluster.Disaster;
-import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,39 +15,30 @@ final class RaftSafety implements Invariant {
     private final Map<Position, PartitionStatus> statusesByIndex = new HashMap<>();
 
     /** A term or an index of one group, in one history and recovery epoch. */
-    private record Position(GroupId group, long historyId, long epochTerm, long value) {
-        static Position of(Replica replica, long value) {
-            var status = replica.getRaftStatus();
-            return new Position(
-                    replica.group(),
-                    status.historyId(),
-                    status.term() - RecoveryEpochs.getElectionCount(status.term()),
-                    value);
-        }
-    }
+    private record Position(Branch branch, long value) {}
 
     /** A restored site repeats the terms and indexes of its history. */
     void recordDisaster(Disaster disaster) {
         if (disaster.kind() == Disaster.Kind.RESTORE || disaster.kind() == Disaster.Kind.RESTORE_WITH_LINK) {
             Stream.of(leadersByTerm, statusesByIndex)
-                    .forEach(map ->
-                            map.keySet().removeIf(position -> disaster.groups().contains(position.group())));
+                    .forEach(map -> map.keySet()
+                            .removeIf(position ->
+                                    disaster.groups().contains(position.branch().group())));
         }
     }
 
     @Override
     public void onEntriesApplied(Replica replica) {
-        // A discarded state stays in the engine until its replica's new history or epoch is durable.
-        if (replica.partition().getAppliedIndex() > replica.getRaftStatus().appliedIndex()) {
+        if (replica.hasDiscardedState()) {
             return;
         }
         if (replica.partition().isLeader()) {
-            var term = Position.of(replica, replica.getRaftStatus().term());
+            var term = new Position(replica.getBranch(), replica.getRaftStatus().term());
             var leader = leadersByTerm.computeIfAbsent(term, _ -> replica.node().getId());
             Violation.checkThat(
                     leader.equals(replica.node().getId()), "Raft: a term has two leaders", term, leader, replica);
         }
-        var index = Position.of(replica, replica.partition().getAppliedIndex());
+        var index = new Position(replica.getBranch(), replica.partition().getAppliedIndex());
         var status = replica.getQueries().getStatus();
         var expectedStatus = statusesByIndex.computeIfAbsent(index, _ -> status);
         Violation.checkThat(

@@ -16,6 +16,7 @@ import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.ReplicaReport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.DiskMonitor;
+import io.twinsite.shard.space.SpaceLevel;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
@@ -100,6 +101,9 @@ public final class NodeProcess {
         if (cluster.hasCoordinators()) {
             new SimulatedPlacement(cluster, node, this, clock).schedulePoll();
         }
+        if (cluster.hasSalvageForwarders()) {
+            new SimulatedSalvageForwarder(cluster, node, this).schedulePoll();
+        }
         shards.forEach(this::scheduleTick);
         healthDriver.scheduleCheck();
         pollDisk();
@@ -136,6 +140,10 @@ public final class NodeProcess {
 
     public HealthStatus getHealthStatus() {
         return healthDriver.getHealth().getStatus();
+    }
+
+    boolean hasDiskSpace() {
+        return diskMonitor.getLevel() == SpaceLevel.AVAILABLE;
     }
 
     SimulatedHealth getHealthDriver() {

@@ -34,6 +34,16 @@ public record Replica(GroupId group, SimulatedNode node, NodeProcess process, Pa
         return Objects.requireNonNull(getShard().getRaft().getStatus(group.partition()));
     }
 
+    public Branch getBranch() {
+        return Branch.of(group, getRaftStatus());
+    }
+
+    /** A discarded state stays in the engine until its replica's new history or epoch is durable, and a forked one until the replica is rebuilt. */
+    public boolean hasDiscardedState() {
+        return partition.getAppliedIndex() > getRaftStatus().appliedIndex()
+                || (node.hadForkedDisks() && getRaftStatus().isRecovering());
+    }
+
     /** Returns the retained outbound mutations from {@code fromSequence}, with raw bodies. */
     public List<Mutation> readMutations(long fromSequence) {
         var context = getShard().getStoreContext();

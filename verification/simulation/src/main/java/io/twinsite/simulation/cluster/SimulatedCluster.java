@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private Set<NodeId> firstVersionNodes = Set.of();
     private int cpuSlowdownFactor;
     private boolean hasCoordinators;
+    private boolean hasSalvageForwarders;
     private Duration replacementDelay = Duration.ZERO;
 
     public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -145,6 +146,15 @@ public final class SimulatedCluster {
     public void enableCoordinators(Duration replacementDelay) {
         this.replacementDelay = replacementDelay;
         hasCoordinators = true;
+    }
+
+    /** Makes every process that starts from now on reinsert its salvaged writes and conflict records. */
+    public void enableSalvageForwarders() {
+        hasSalvageForwarders = true;
+    }
+
+    boolean hasSalvageForwarders() {
+        return hasSalvageForwarders;
     }
 
     Duration getReplacementDelay() {

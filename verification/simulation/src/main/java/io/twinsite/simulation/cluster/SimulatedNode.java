@@ -27,6 +27,10 @@ public final class SimulatedNode {
     private boolean isEnabled;
     private boolean isLeaving;
     private boolean hadDiskFault;
+    private boolean hadDamage;
+    private boolean hadForkedDisks;
+    private long diskId;
+    private long lastDataLossNanos;
 
     SimulatedNode(SimulatedCluster cluster, NodeId id, int index) {
         this.cluster = cluster;
@@ -67,6 +71,30 @@ public final class SimulatedNode {
         return disks;
     }
 
+    /** Identifies the disks across power losses, until a fault replaces them. */
+    public long getDiskId() {
+        return diskId;
+    }
+
+    /** Returns whether the node has the disks {@code expectedDiskId}, and no fault has ever damaged its data. */
+    public boolean hasIntactDisk(long expectedDiskId) {
+        return diskId == expectedDiskId && !hadDamage;
+    }
+
+    /** Returns when a fault last replaced or damaged the disks, or 0. */
+    public long getLastDataLossNanos() {
+        return lastDataLossNanos;
+    }
+
+    public boolean hadDamage() {
+        return hadDamage;
+    }
+
+    public void recordDamage() {
+        hadDamage = true;
+        lastDataLossNanos = scheduler.getNowNanos();
+    }
+
     public @Nullable NodeProcess getProcess() {
         return process;
     }
@@ -101,11 +129,30 @@ public final class SimulatedNode {
 
     /** Stops the machine without closing its connections, and loses or tears its unsynced writes. */
     public void cutPower() {
-        replaceDisks(disks.copyDurableState(scheduler.getRandom()));
+        stopMachine(disks.copyDurableState(scheduler.getRandom()));
     }
 
     /** Stops the machine and gives it {@code newDisks}. */
     public void replaceDisks(NodeDisks newDisks) {
+        stopMachine(newDisks);
+        salvage.deletePendingFiles();
+        lastDataLossNanos = scheduler.getNowNanos();
+        diskId = lastDataLossNanos;
+    }
+
+    /** Stops the machine and gives it the disks {@code forkedDiskId}, which it had before its site was restored. */
+    public void attachForkedDisks(NodeDisks forkedDisks, long forkedDiskId) {
+        stopMachine(forkedDisks);
+        salvage.deletePendingFiles();
+        diskId = forkedDiskId;
+        hadForkedDisks = true;
+    }
+
+    boolean hadForkedDisks() {
+        return hadForkedDisks;
+    }
+
+    private void stopMachine(NodeDisks newDisks) {
         isEnabled = false;
         closeProcess();
         monotonicOriginNanos = null;

@@ -15,6 +15,10 @@ public final class SimulatedSalvageStore implements SalvageStore {
 
     private final Scheduler scheduler;
     private final List<List<SalvagedItem>> durableFiles = new ArrayList<>();
+    private final List<PendingFile> pendingFiles = new ArrayList<>();
+
+    /** A durable file that has not been reinserted. */
+    record PendingFile(int partition, List<SalvagedItem> items) {}
 
     SimulatedSalvageStore(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -30,6 +34,22 @@ public final class SimulatedSalvageStore implements SalvageStore {
 
     public List<List<SalvagedItem>> listFiles() {
         return List.copyOf(durableFiles);
+    }
+
+    public boolean hasPendingFiles() {
+        return !pendingFiles.isEmpty();
+    }
+
+    List<PendingFile> listPendingFiles() {
+        return List.copyOf(pendingFiles);
+    }
+
+    void deleteFile(PendingFile file) {
+        pendingFiles.remove(file);
+    }
+
+    void deletePendingFiles() {
+        pendingFiles.clear();
     }
 
     @Override
@@ -49,8 +69,13 @@ public final class SimulatedSalvageStore implements SalvageStore {
             @Override
             public Future<?> completeFile(long unreadableCount) {
                 var completion = new CompletableFuture<Boolean>();
-                scheduler.addCoverage("recovery.salvaged_writes", pendingItems.size());
-                scheduler.scheduleWithin(MAX_SYNC_DELAY, () -> completion.complete(durableFiles.add(pendingItems)));
+                pendingItems.forEach(item -> scheduler.addCoverage(
+                        item instanceof SalvagedItem.Write ? "recovery.salvaged_writes" : "recovery.salvaged_records",
+                        1));
+                scheduler.scheduleWithin(MAX_SYNC_DELAY, () -> {
+                    pendingFiles.add(new PendingFile(partition, pendingItems));
+                    completion.complete(durableFiles.add(pendingItems));
+                });
                 return completion;
             }
         };

@@ -17,6 +17,10 @@ final class Backups {
     private final List<Map<NodeId, NodeDisks>> backups = new ArrayList<>();
     private final Map<Site, Integer> firstUsableIndexes = new TreeMap<>();
 
+    private final Map<NodeId, ForkedDisks> forkedDisksByNode = new TreeMap<>();
+
+    private record ForkedDisks(NodeDisks disks, long diskId) {}
+
     Backups(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -39,11 +43,23 @@ final class Backups {
     }
 
     private void restoreSite(Site site, Map<NodeId, NodeDisks> disksByNode) {
-        cluster.getNodes(site).forEach(node -> restoreDisks(node, disksByNode));
-        // A restore keeps the history ID and reuses terms and indexes, so Raft cannot recognize a disk that holds the
-        // abandoned entries. docs/disaster-recovery.md forbids starting a node with one.
+        for (SimulatedNode node : cluster.getNodes(site)) {
+            forkedDisksByNode.put(node.getId(), new ForkedDisks(copyDisks(node.getDisks()), node.getDiskId()));
+            restoreDisks(node, disksByNode);
+        }
+        // A disk from before the restore returns only through attachForkedDisks, of which the checkers know.
         firstUsableIndexes.put(site, backups.size());
         takeBackup();
+    }
+
+    boolean hasForkedDisks(SimulatedNode node) {
+        return forkedDisksByNode.containsKey(node.getId());
+    }
+
+    /** Stops {@code node} and gives it the disks that it had just before the latest restore of its site. */
+    void attachForkedDisks(SimulatedNode node) {
+        ForkedDisks forked = Objects.requireNonNull(forkedDisksByNode.remove(node.getId()));
+        node.attachForkedDisks(forked.disks(), forked.diskId());
     }
 
     void restoreLatestBackup(Site site) {

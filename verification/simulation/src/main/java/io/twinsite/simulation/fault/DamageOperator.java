@@ -2,6 +2,7 @@ package io.twinsite.simulation.fault;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -14,6 +15,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.List;
@@ -61,10 +63,30 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
         cluster.executeOrder(site, order);
     }
 
-    /** Replaces lost metadata, which the other site's copy cannot repair. */
-    private static void deleteDocument(Replica leader, Key key) {
-        var delete = new Request.Write(key, new Update.Delete(), Condition.NONE);
-        leader.process().deliverInput(leader.group().partition(), shard -> shard.submitRequest(delete, _ -> {}));
+    /** Replaces lost metadata with the other site's document, as the runbook does. A deleted one is no intact copy. */
+    private void copyDocument(Replica leader, Key key) {
+        cluster.findLeader(leader.group().getPeer())
+                .ifPresent(peer -> submitRequest(peer, new Request.Get(key, true), response -> {
+                    if (response instanceof Response.Found found
+                            && !found.document().metadata().deleted()) {
+                        var edit = new Update.Edit(
+                                List.of(AttributeEdit.ofUpsert("copied", "true")),
+                                found.document().content().body(),
+                                false,
+                                0,
+                                true);
+                        submitRequest(leader, new Request.Write(key, edit, Condition.NONE), _ -> {});
+                    }
+                }));
+    }
+
+    private void submitRequest(Replica leader, Request request, Consumer<Response> callback) {
+        cluster.getScheduler()
+                .scheduleAfter(
+                        0,
+                        () -> leader.process()
+                                .deliverInput(
+                                        leader.group().partition(), shard -> shard.submitRequest(request, callback)));
     }
 
     /** Any other loss beside an intact copy must end by a repair, and otherwise fails the run. */
@@ -81,7 +103,8 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
     /** Only a forced recovery may lose a document, by discarding the copies of a record that is damaged on the survivor. */
     private void acceptLosses(Replica leader) {
         long term = leader.getRaftStatus().term();
-        if (RecoveryEpochs.getElectionCount(term) == term) {
+        if (RecoveryEpochs.getElectionCount(term) == term
+                || cluster.getNodes(leader.group().site()).stream().noneMatch(SimulatedNode::hadDamage)) {
             return;
         }
         for (var lost : leader.getShard().getRecordRepairer().getStatus().lostDocuments()) {
@@ -98,7 +121,7 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                                     if (isMetadataLost
                                             && response instanceof Response.Failure failure
                                             && failure.message().contains("holds an intact copy")) {
-                                        deleteDocument(leader, key);
+                                        copyDocument(leader, key);
                                     }
                                 }));
             }

@@ -78,13 +78,30 @@ final class DiskFaults {
         return loseData(nodes, node -> node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings())));
     }
 
+    /** A fork is recognized by terms that derive from the wall time, so this fault requires correct clocks. */
+    Runnable attachForkedDisks(SimulatedNode node) {
+        boolean hadClockError = cluster.getNodes(node.getId().site()).stream()
+                .anyMatch(other -> other.getWallClock().getLastErrorNanos() > 0);
+        if (hadClockError || !backups.hasForkedDisks(node) || !tryRecordDamage(List.of(node))) {
+            return Fault.SKIPPED;
+        }
+        backups.attachForkedDisks(node);
+        return node::startProcess;
+    }
+
     // An old disk beside another lost one is undetectable, so a fault waits until the previous one is repaired.
     private Runnable loseData(List<SimulatedNode> nodes, Consumer<SimulatedNode> damage) {
         if (!tryRecordDamage(nodes)) {
             return Fault.SKIPPED;
         }
         nodes.forEach(SimulatedNode::cutPower);
-        nodes.forEach(damage);
+        for (SimulatedNode node : nodes) {
+            long diskId = node.getDiskId();
+            damage.accept(node);
+            if (node.getDiskId() == diskId) {
+                node.recordDamage();
+            }
+        }
         return () -> nodes.forEach(SimulatedNode::startProcess);
     }
 
@@ -102,6 +119,7 @@ final class DiskFaults {
         if (!tryRecordDamage(List.of(node))) {
             return Fault.SKIPPED;
         }
+        node.recordDamage();
         damageRandomPartitions(node);
         return Fault.NO_UNDO;
     }
@@ -122,6 +140,7 @@ final class DiskFaults {
         if (!nodes.stream().allMatch(this::isRecovered) || !tryRecordDamage(nodes)) {
             return Fault.SKIPPED;
         }
+        nodes.forEach(SimulatedNode::recordDamage);
         for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
             nodes.get(partition % nodes.size())
                     .getDisks()
@@ -138,6 +157,7 @@ final class DiskFaults {
         if (!nodes.stream().allMatch(this::isRecovered) || !tryRecordDamage(nodes)) {
             return Fault.SKIPPED;
         }
+        nodes.forEach(SimulatedNode::recordDamage);
         for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
             for (int index = 0; index < nodes.size(); index++) {
                 var store = nodes.get(index).getDisks().engine().store();

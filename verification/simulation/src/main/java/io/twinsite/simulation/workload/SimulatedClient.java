@@ -7,6 +7,8 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.simulation.cluster.Branch;
+import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeProcess;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client that caches the leaders. It reaches nodes that the network has cut off, so deposed leaders get requests. */
 final class SimulatedClient {
@@ -98,7 +101,13 @@ final class SimulatedClient {
         pendingRequests.add(pending);
         listener.onRequestSent(site, request);
         process.queueInput(
-                partition, 0, shard -> shard.submitRequest(request, response -> completeRequest(pending, response)));
+                partition,
+                0,
+                shard -> shard.submitRequest(request, response -> {
+                    var status = shard.getRaft().getStatus(partition);
+                    completeRequest(
+                            pending, response, status == null ? null : Branch.of(new GroupId(site, partition), status));
+                }));
         return true;
     }
 
@@ -106,16 +115,16 @@ final class SimulatedClient {
         pendingRequests.stream()
                 .filter(pending -> pending.process().isClosed())
                 .toList()
-                .forEach(pending -> completeRequest(pending, Replies.AMBIGUOUS));
+                .forEach(pending -> completeRequest(pending, Replies.AMBIGUOUS, null));
     }
 
-    private void completeRequest(PendingRequest pending, Response response) {
+    private void completeRequest(PendingRequest pending, Response response, @Nullable Branch branch) {
         if (!pendingRequests.remove(pending)) {
             throw new IllegalStateException("a request was answered twice: request=" + pending.request());
         }
         scheduler.scheduleWithin(MAX_RESPONSE_DELAY, () -> {
-            var operation =
-                    new Operation(site, pending.request(), pending.startNanos(), scheduler.getNowNanos(), response);
+            var operation = new Operation(
+                    site, pending.request(), pending.startNanos(), scheduler.getNowNanos(), response, branch);
             if (operation.hasErrorCode(ErrorCode.NOT_LEADER)) {
                 leaderNumbers[operation.getKey().getPartition(leaderNumbers.length)] = LeaderDirectory.NO_LEADER;
             }
