@@ -56,6 +56,14 @@ final class PeerChannelTest {
             higher.awaitEvents("connected", "disconnected", "connected");
             higher.sendFrame(LOWER_NODE);
             assertThat(restarted.frameConnections.take().getPeer()).isEqualTo(HIGHER_NODE);
+
+            // The replaced process resumes and dials again.
+            resumption.complete(null);
+            lower.awaitEvents("disconnected", "connected", "disconnected");
+            higher.sendFrame(LOWER_NODE);
+            assertThat(restarted.frameConnections.take().getPeer()).isEqualTo(HIGHER_NODE);
+            assertThat(higher.events).isEmpty();
+            assertThat(lower.frameConnections).isEmpty();
         } finally {
             resumption.complete(null);
         }
