@@ -35,8 +35,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that the writes and conflict records of replicas that a forced recovery discards return to the partition. */
 class SalvageReinsertionTest {
+    private static final Duration TOMBSTONE_RETENTION = Duration.ofMinutes(2);
+
     @RegisterExtension
-    final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS);
+    final ScenarioCluster scenario =
+            new ScenarioCluster(StoreSettings.DEFAULTS.withRetentions(TOMBSTONE_RETENTION, null));
 
     private final SimulatedCluster cluster = scenario.getCluster();
     private final GroupId group = cluster.getGroup(EAST, ScenarioCluster.createKey(0));
@@ -224,6 +227,49 @@ class SalvageReinsertionTest {
         assertThat(listConflicts())
                 .map(SalvageReinsertionTest::describeConflict)
                 .containsExactly("RECOVERY: forked < current");
+    }
+
+    @Test
+    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain() {
+        putBody(EAST, keys.get(0), "initial");
+        stopStaleNode();
+        Runnable healLink = scenario.cutLink();
+        putBody(WEST, keys.get(0), "loser");
+        putBody(EAST, keys.get(0), "winner");
+        assertThat(scenario.executeRequest(EAST, new Request.Lock(keys.get(0), 30_000)))
+                .isInstanceOf(Response.LockGranted.class);
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(10));
+        putBody(WEST, keys.get(0), "later");
+
+        recoverOnStaleNode();
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .containsExactly("RECOVERY: loser < later");
+    }
+
+    @Test
+    void recordsNoRetainedWriteWhoseKeyWasPurgedAndCreatedAgain() {
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "retained");
+        stopStaleNode();
+        recoverOnStaleNode();
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        assertThat(scenario.executeRequest(EAST, new Request.Write(keys.get(0), new Update.Delete(), Condition.NONE)))
+                .isInstanceOf(Response.Written.class);
+        cluster.getScheduler().runFor(TOMBSTONE_RETENTION.plusSeconds(30));
+        assertThat(waitForLeader().partition().getQueries().getStatus().tombstoneCount())
+                .isZero();
+        putBody(WEST, keys.get(0), "created");
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
     }
 
     private NodeDisks copyDisks(SimulatedNode node) {

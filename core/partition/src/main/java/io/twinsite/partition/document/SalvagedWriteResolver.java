@@ -5,6 +5,7 @@ import io.twinsite.model.ConflictRecord.BodyState;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
@@ -12,6 +13,7 @@ import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.HeaderField;
 
 /**
  * Resolves a discarded replica's write by its version: it lands, is logged, or is already part of this history. Resolving
@@ -38,7 +40,9 @@ public final class SalvagedWriteResolver {
         DocumentMetadata current = documents.getMetadata(write.key());
         if (version.site() != state.getContext().getSite()) {
             // The stream or the merge has delivered the other site's winners, but a merge omits replaced versions.
-            if (current.vector().coversVersion(version) && current.version().site() != version.site()) {
+            Site localSite = state.getContext().getSite();
+            var latestLocalVersion = new Version(current.vector().getEntry(localSite), localSite);
+            if (current.vector().coversVersion(version) && latestLocalVersion.isNewerThan(version)) {
                 recordLoser(write, current.version(), current.vector());
             }
             return;
@@ -48,7 +52,11 @@ public final class SalvagedWriteResolver {
         boolean isReplaced = latestTimestamp > version.timestamp()
                 || (current.version().equals(Version.NONE)
                         && version.timestamp() <= documents.getTimestampFloor(current));
-        if (latestTimestamp == version.timestamp() || (isReplaced && (item.hasSuccessor() || isRetained))) {
+        // A purge erases the vector, also if the other site has created the key again.
+        boolean mayBePurged = isRetained && version.timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
+        if (latestTimestamp == version.timestamp()
+                || mayBePurged
+                || (isReplaced && (item.hasSuccessor() || isRetained))) {
             return;
         }
         // A write that this history lacks although it is complete up to that time may never have committed.

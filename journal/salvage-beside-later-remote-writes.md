@@ -1,0 +1,13 @@
+# A later write of the other site misled the salvage
+
+**Found by** the simulator's check of the writes on surviving disks.
+
+**Symptom.** A queued write of the other site that would have lost got no record if that site had written the key again. A
+retained local write got a false record if its key had been purged and created again by the other site.
+
+**Cause.** `SalvagedWriteResolver` recognized a loser only by a current local version, and a purge only by an absent key.
+
+**Fix.** A queued write of the other site is recorded if the vector holds a newer local write. A retained write at or below the
+purge floor is skipped. The first rule can record a write that the partition had applied before that local write.
+
+**Test.** `SalvageReinsertionTest.recordsQueuedLoserWhoseSiteHasWrittenKeyAgain` and `recordsNoRetainedWriteWhoseKeyWasPurgedAndCreatedAgain`.
