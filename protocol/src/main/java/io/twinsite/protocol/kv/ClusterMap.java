@@ -17,7 +17,7 @@ import java.util.List;
  *
  * @param revision a client replaces its map only with one of a higher revision
  * @param tls whether the ports speak TLS
- * @param nodes the nodes that lead a partition, or that still answer requests after a handover
+ * @param nodes the nodes that lead a partition, accept clients, or still answer requests after a handover
  * @param passiveNodes the site's other nodes, running or not, to which a client sends nothing
  * @param leaderIndexes for each partition, the index of its leader in {@code nodes}, or {@link #NO_LEADER}
  */

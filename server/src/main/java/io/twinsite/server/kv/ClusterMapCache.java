@@ -2,18 +2,24 @@ package io.twinsite.server.kv;
 
 import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.kv.ClusterMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the cluster map on demand, once per revision for all connections. Thread-safe. */
+/** Encodes the cluster map on demand, once per change for all connections. Thread-safe. */
 final class ClusterMapCache {
     /** One revision's JSON for connections without and with a selected bucket. */
-    record EncodedMap(MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
+    record EncodedMap(long changeCount, MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
 
     private final KvBackend backend;
+
+    /** A silent node that leads nothing leaves the map without a new revision. */
+    private final AtomicLong changeCount = new AtomicLong();
+
     private volatile @Nullable EncodedMap cachedMap;
 
     ClusterMapCache(KvBackend backend) {
         this.backend = backend;
+        backend.addMapListener(changeCount::incrementAndGet);
     }
 
     MapRevision getRevision() {
@@ -23,9 +29,13 @@ final class ClusterMapCache {
     // Racing threads may each encode a revision, which is cheaper than making an event loop wait.
     EncodedMap getMap() {
         EncodedMap encoded = cachedMap;
-        if (encoded == null || getRevision().isNewerThan(encoded.revision())) {
+        long currentChangeCount = changeCount.get();
+        if (encoded == null
+                || encoded.changeCount() != currentChangeCount
+                || getRevision().isNewerThan(encoded.revision())) {
             ClusterMap map = backend.createClusterMap();
-            encoded = new EncodedMap(map.revision(), map.encodeGlobalConfig(), map.encodeBucketConfig());
+            encoded = new EncodedMap(
+                    currentChangeCount, map.revision(), map.encodeGlobalConfig(), map.encodeBucketConfig());
             cachedMap = encoded;
         }
         return encoded;

@@ -106,17 +106,26 @@ record NodeBackend(
         services.leaders().addListener(listener);
     }
 
-    /** Returns this node while no leader is known, so that a client can poll it. */
+    /**
+     * The SDKs ask only these nodes for later maps, and never return to their seed nodes. So a node that knows no leader,
+     * as when it has started in isolation, lists them all.
+     */
     private List<Member> selectActiveMembers(List<Member> members, LeaderMap leaderMap) {
         var leaderNumbers = new BitSet();
         Arrays.stream(leaderMap.leaders()).forEach(leaderNumbers::set);
         List<Member> activeMembers = members.stream()
                 .filter(member -> leaderNumbers.get(member.name().number())
                         || services.leaders()
+                                .getAvailableNodes()
+                                .contains(member.name().number())
+                        || services.leaders()
                                 .getRetainedNodes()
                                 .containsNode(member.name().number()))
                 .toList();
-        return activeMembers.isEmpty() ? List.of(services.config().getSelf()) : activeMembers;
+        return activeMembers.stream()
+                        .anyMatch(member -> leaderNumbers.get(member.name().number()))
+                ? activeMembers
+                : members;
     }
 
     private Verdict queryVerdict(Key key, long timestamp) {

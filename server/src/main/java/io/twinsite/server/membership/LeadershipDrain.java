@@ -1,10 +1,12 @@
 package io.twinsite.server.membership;
 
+import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.handover.ExitCondition;
 import io.twinsite.shard.handover.ShardActivity;
+import io.twinsite.shard.routing.LeaderDirectory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -16,21 +18,24 @@ final class LeadershipDrain {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipDrain.class);
 
     private final ShardGroup shards;
+    private final LeaderDirectory leaders;
     private boolean isExiting;
 
-    LeadershipDrain(ShardGroup shards) {
+    LeadershipDrain(ShardGroup shards, LeaderDirectory leaders) {
+        this.leaders = leaders;
         this.shards = shards;
     }
 
-    synchronized void setDrained(boolean isDrained) {
+    synchronized void applyState(MemberState state) {
         if (!isExiting) {
-            var _ = shards.updateAllShards(shard -> shard.setDrained(isDrained));
+            leaders.setAcceptsClients(state == MemberState.ACTIVE || state == MemberState.DRAINED);
+            var _ = shards.updateAllShards(shard -> shard.setDrained(state != MemberState.ACTIVE));
         }
     }
 
     void drainBeforeExit(BooleanSupplier hasOpenRequests) {
         synchronized (this) {
-            setDrained(true);
+            applyState(MemberState.LEAVING);
             isExiting = true;
         }
         Blocking.awaitCompletion(

@@ -51,7 +51,7 @@ public final class MembershipService {
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
         placement = new PlacementService(services, registry, control);
-        drain = new LeadershipDrain(services.shards());
+        drain = new LeadershipDrain(services.shards(), services.leaders());
         holderReports = new HolderReportCollector(services, registry, exchange, control, initialMemberships);
     }
 
@@ -123,7 +123,7 @@ public final class MembershipService {
                         .toList());
         services.leaders().recordKnownNodeCount(entries.size());
         MemberState state = requireNonNull(entries.get(services.self())).state();
-        drain.setDrained(state != MemberState.ACTIVE);
+        drain.applyState(state);
         leavingPollDeadline = state == MemberState.LEAVING ? Deadline.fromNow(LEAVING_POLL_INTERVAL) : null;
         exitDeadline = state == MemberState.REMOVED ? Deadline.fromNow(REMOVED_EXIT_DELAY) : null;
     }

@@ -11,7 +11,6 @@ import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.peer.PeerShards;
 import io.twinsite.shard.routing.LeaderAnnouncer;
-import io.twinsite.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,22 +20,17 @@ class NodeBackendTest {
     private final NodeServices services = createIdleServices();
 
     @Test
-    @ExpectedFailure(messagePattern = "hosts with a KV port")
     void listsKvPortOfRunningNodeThatLeadsNothing() {
         var peerShards = new PeerShards(ShardId.SINGLE, (_, _, _, _, _) -> {});
-        new LeaderAnnouncer(
-                        services.self(),
-                        services.clock(),
-                        peerShards,
-                        services.leaders(),
-                        ClusterVersion.createLatest())
-                .recordLeader(0, 3, 1);
+        var announcer = new LeaderAnnouncer(
+                services.self(), services.clock(), peerShards, services.leaders(), ClusterVersion.createLatest());
+        announcer.recordLeader(0, 3, 1);
+        announcer.tick();
 
-        assertThat(listKvHostsInMapOfFirstNode()).as("hosts with a KV port").contains("east-1", "east-3");
+        assertThat(listKvHostsInMapOfFirstNode()).as("hosts with a KV port").containsExactly("east-1", "east-3");
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "hosts with a KV port")
     void listsKvPortOfAnotherNodeWhileIsolated() {
         assertThat(listKvHostsInMapOfFirstNode()).as("hosts with a KV port").containsAnyOf("east-2", "east-3");
     }

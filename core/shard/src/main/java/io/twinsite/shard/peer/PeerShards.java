@@ -36,6 +36,10 @@ public final class PeerShards {
         return transport.getPeerVersion(node, getShardIndex(node, partition)) >= ClusterVersion.V2;
     }
 
+    public ShardId getLocalShard() {
+        return localShard;
+    }
+
     public int getShardIndex(NodeId node, int partition) {
         return partition % getShardCount(node);
     }

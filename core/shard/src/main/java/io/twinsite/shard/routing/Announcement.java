@@ -11,20 +11,29 @@ import java.util.TreeMap;
  * A shard's wall time, and the term of every partition that it leads.
  *
  * @param epochs {@link MapEpochs#FIRST} is not encoded, which gives the format of releases 0.1.0 and 0.1.1
+ * @param acceptsClients whether the node is neither stopping nor being removed; false before cluster version 3
  */
-public record Announcement(long wallMillis, SortedMap<Integer, Long> termsByPartition, MapEpochs epochs) {
+public record Announcement(
+        long wallMillis, SortedMap<Integer, Long> termsByPartition, MapEpochs epochs, boolean acceptsClients) {
     /** Precedes the epochs, in the position of a partition. */
     private static final int EPOCHS_TAG = Integer.MAX_VALUE;
+
+    private static final int ACCEPTS_CLIENTS_TAG = EPOCHS_TAG - 1;
 
     public static Announcement decode(byte[] frame, int partitionCount) {
         var reader = new ByteReader(frame);
         long wallMillis = reader.readVarLong();
         var termsByPartition = new TreeMap<Integer, Long>();
         MapEpochs epochs = MapEpochs.FIRST;
+        boolean acceptsClients = false;
         while (reader.hasRemaining()) {
             int partition = reader.readVarInt();
             if (partition == EPOCHS_TAG) {
                 epochs = new MapEpochs(reader.readVarLong(), reader.readVarLong());
+                continue;
+            }
+            if (partition == ACCEPTS_CLIENTS_TAG) {
+                acceptsClients = true;
                 continue;
             }
             if (partition >= partitionCount) {
@@ -34,14 +43,14 @@ public record Announcement(long wallMillis, SortedMap<Integer, Long> termsByPart
             }
             termsByPartition.put(partition, reader.readVarLong());
         }
-        return new Announcement(wallMillis, termsByPartition, epochs);
+        return new Announcement(wallMillis, termsByPartition, epochs, acceptsClients);
     }
 
     /** Drops the partitions of other shards, whose claims age by those shards' running times. */
     public Announcement retainPartitions(ShardId shard) {
         var retainedTerms = new TreeMap<>(termsByPartition);
         retainedTerms.keySet().removeIf(partition -> !shard.ownsPartition(partition));
-        return new Announcement(wallMillis, retainedTerms, epochs);
+        return new Announcement(wallMillis, retainedTerms, epochs, acceptsClients);
     }
 
     public byte[] encode() {
@@ -55,6 +64,9 @@ public record Announcement(long wallMillis, SortedMap<Integer, Long> termsByPart
             writer.writeVarLong(EPOCHS_TAG);
             writer.writeVarLong(epochs.east());
             writer.writeVarLong(epochs.west());
+        }
+        if (acceptsClients) {
+            writer.writeVarLong(ACCEPTS_CLIENTS_TAG);
         }
         return writer.toByteArray();
     }

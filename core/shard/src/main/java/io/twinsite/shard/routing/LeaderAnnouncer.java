@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link LeaderDirectory} of every node current for one shard's partitions.
@@ -34,7 +35,13 @@ public final class LeaderAnnouncer {
     private final ClusterVersion clusterVersion;
     private final Set<NodeId> contactedLocalNodes = new HashSet<>();
     private final SortedMap<Integer, Long> termsByLedPartition = new TreeMap<>();
+
+    /** Only a node's first shard has one. */
+    private final @Nullable AvailabilityDetector availabilityDetector;
+
     private List<NodeId> peers = List.of();
+    private int localPeerCount;
+    private boolean acceptsClients = true;
     private boolean isBroadcastDue;
     private int nextPeerIndex;
     private long nextRepeatNanos;
@@ -55,12 +62,16 @@ public final class LeaderAnnouncer {
         this.peerShards = peerShards;
         this.directory = directory;
         this.clusterVersion = clusterVersion;
+        this.availabilityDetector =
+                peerShards.getLocalShard().index() == 0 ? new AvailabilityDetector(directory) : null;
         this.nextRenewalNanos = clock.getMonotonicNanos();
         this.lastTickNanos = nextRenewalNanos;
     }
 
     public void setMembers(List<NodeId> members) {
         peers = members.stream().filter(member -> !member.equals(self)).toList();
+        localPeerCount =
+                (int) peers.stream().filter(peer -> peer.site() == self.site()).count();
     }
 
     /** Records what the local replica of {@code partition} knows. */
@@ -84,6 +95,9 @@ public final class LeaderAnnouncer {
                 directory.recordRemoteLeader(partition, sender.number(), term, runningNanos);
             }
         });
+        if (availabilityDetector != null && sender.site() == self.site()) {
+            availabilityDetector.recordAnnouncement(sender.number(), announcement.acceptsClients(), runningNanos);
+        }
         if (!announcement.epochs().equals(MapEpochs.FIRST)) {
             directory.receiveEpochs(sender, announcement.epochs());
         }
@@ -103,6 +117,14 @@ public final class LeaderAnnouncer {
     public void tick() {
         if (clusterVersion.isActive(ClusterVersion.V2) && !directory.areEpochsEnabled()) {
             directory.enableEpochs();
+        }
+        if (acceptsClients != directory.acceptsClients()) {
+            acceptsClients = !acceptsClients;
+            isBroadcastDue = true;
+            receiveAnnouncement(self, createAnnouncement(self));
+        }
+        if (availabilityDetector != null) {
+            availabilityDetector.tick(localPeerCount + 1, !termsByLedPartition.isEmpty(), runningNanos);
         }
         // Clients prefer a new epoch to any other map, so a node that has just started or is isolated must not start
         // one.
@@ -130,8 +152,6 @@ public final class LeaderAnnouncer {
     }
 
     private boolean hasContactedMajority() {
-        long localPeerCount =
-                peers.stream().filter(peer -> peer.site() == self.site()).count();
         return 2L * contactedLocalNodes.size() >= localPeerCount;
     }
 
@@ -139,6 +159,9 @@ public final class LeaderAnnouncer {
         boolean canReadEpochs = clusterVersion.isActive(ClusterVersion.V2)
                 || (receiver.site() == self.site() && directory.areEpochsEnabled());
         return new Announcement(
-                clock.getWallMillis(), termsByLedPartition, canReadEpochs ? directory.getEpochs() : MapEpochs.FIRST);
+                clock.getWallMillis(),
+                termsByLedPartition,
+                canReadEpochs ? directory.getEpochs() : MapEpochs.FIRST,
+                acceptsClients && clusterVersion.isActive(ClusterVersion.V3));
     }
 }

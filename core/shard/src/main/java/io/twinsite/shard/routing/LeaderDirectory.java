@@ -5,7 +5,9 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.raft.RecoveryEpochs;
 import io.twinsite.shard.peer.NodeId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +47,8 @@ public final class LeaderDirectory {
     private final RevisionTracker revisions;
     private volatile boolean areEpochsEnabled;
     private final AtomicInteger unknownLeaderCount;
+    private volatile Set<Integer> availableNodes = Set.of();
+    private volatile boolean acceptsClients = true;
     private int knownNodeCount;
 
     public LeaderDirectory(Site localSite, int partitionCount) {
@@ -85,8 +89,21 @@ public final class LeaderDirectory {
 
     /** Returns whether a node of this site leads a partition or is retained. Any other node may have failed. */
     public boolean isServingClients(int nodeNumber) {
-        return IntStream.of(getLeaderMap().leaders()).anyMatch(leader -> leader == nodeNumber)
-                || retainedNodes.containsNode(nodeNumber);
+        return isLocalLeader(nodeNumber) || retainedNodes.containsNode(nodeNumber);
+    }
+
+    /** Returns the nodes of this site that are known to accept clients, whether or not they lead a partition. */
+    public Set<Integer> getAvailableNodes() {
+        return availableNodes;
+    }
+
+    /** While {@code acceptsClients} is false, this node leaves the cluster map together with its last leadership. */
+    public void setAcceptsClients(boolean acceptsClients) {
+        this.acceptsClients = acceptsClients;
+    }
+
+    boolean acceptsClients() {
+        return acceptsClients;
     }
 
     public MapEpochs getEpochs() {
@@ -118,7 +135,7 @@ public final class LeaderDirectory {
         return new LeaderMap(getRevision(), leaders);
     }
 
-    /** Registers a non-blocking listener that runs on a shard thread after each change of the revision. */
+    /** Registers a non-blocking listener that runs on a shard thread after each change of the map. */
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -129,6 +146,26 @@ public final class LeaderDirectory {
             changeRevision(() -> revisions.recordChange(nodeCount - knownNodeCount));
             knownNodeCount = nodeCount;
         }
+    }
+
+    /** Returns whether this changed the map, which lists a leader in any case. */
+    synchronized boolean setNodeAvailable(int nodeNumber, boolean isAvailable) {
+        if (availableNodes.contains(nodeNumber) == isAvailable) {
+            return false;
+        }
+        var nodes = new HashSet<>(availableNodes);
+        if (isAvailable) {
+            nodes.add(nodeNumber);
+        } else {
+            nodes.remove(nodeNumber);
+        }
+        availableNodes = Set.copyOf(nodes);
+        listeners.forEach(Runnable::run);
+        return !isLocalLeader(nodeNumber);
+    }
+
+    synchronized void requestEpoch() {
+        revisions.requestEpoch();
     }
 
     boolean isComplete() {
@@ -159,8 +196,12 @@ public final class LeaderDirectory {
         localClaimNanos[partition] = nowNanos;
         localChallengeNanos[partition] = nowNanos;
         if (term != localTerms[partition] || nodeNumber != localLeaders.get(partition)) {
-            if (localLeaders.getAndSet(partition, nodeNumber) == NO_LEADER) {
+            int formerLeader = localLeaders.getAndSet(partition, nodeNumber);
+            if (formerLeader == NO_LEADER) {
                 unknownLeaderCount.decrementAndGet();
+            } else if (!isServingClients(formerLeader)) {
+                // It took no lease, so it has probably failed, and clients must cancel their requests to it now.
+                setNodeAvailable(formerLeader, false);
             }
             long addedElectionCount =
                     RecoveryEpochs.getElectionCount(term) - RecoveryEpochs.getElectionCount(localTerms[partition]);
@@ -175,6 +216,11 @@ public final class LeaderDirectory {
             remoteTerms[partition] = term;
             remoteClaimNanos[partition] = nowNanos;
         }
+    }
+
+    private synchronized boolean isLocalLeader(int nodeNumber) {
+        return IntStream.range(0, localLeaders.length())
+                .anyMatch(partition -> localLeaders.get(partition) == nodeNumber);
     }
 
     private synchronized void changeRevision(Runnable change) {

@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * <p>The counter is a sum on which the nodes agree without a coordinator, but which can go back. So a new epoch is due
  * whenever a client may hold a higher counter: after a boot, when a term goes back, and when the other site remembers
- * an epoch that this site may have forgotten.
+ * an epoch that this site may have forgotten. An epoch also publishes a change of the map that no election caused.
  */
 final class RevisionTracker {
     private static final long MAX_EPOCH_STEP = 1000;
@@ -41,6 +41,10 @@ final class RevisionTracker {
 
     boolean isEpochDue() {
         return isEpochDue;
+    }
+
+    void requestEpoch() {
+        isEpochDue = true;
     }
 
     /** Raises the counter for a change of the map that adds {@code difference}, of any sign, to the sum. */

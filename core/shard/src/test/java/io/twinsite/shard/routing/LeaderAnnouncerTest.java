@@ -79,7 +79,8 @@ final class LeaderAnnouncerTest implements NodeClock {
     }
 
     private void receiveClaimOfPeer(long term) {
-        announcer.receiveAnnouncement(PEER, new Announcement(0, new TreeMap<>(Map.of(0, term)), MapEpochs.FIRST));
+        announcer.receiveAnnouncement(
+                PEER, new Announcement(0, new TreeMap<>(Map.of(0, term)), MapEpochs.FIRST, false));
     }
 
     private void advanceSeconds(int seconds) {

@@ -165,6 +165,66 @@ final class MapEpochTest implements NodeClock {
         assertThat(getAgreedRevision()).isEqualTo(expectedRevision);
     }
 
+    @Test
+    void listsRunningNodesThatLeadNothing() {
+        clusterVersion.activateVersion(ClusterVersion.V3);
+        MapRevision expectedRevision = startCluster();
+
+        advanceSeconds(30);
+
+        assertAvailableNodes(1, 2, 3);
+        assertThat(getAgreedRevision()).isEqualTo(expectedRevision);
+    }
+
+    @Test
+    void omitsFailedLeaderAtOnceAndPublishesItsReturn() {
+        clusterVersion.activateVersion(ClusterVersion.V3);
+        startCluster();
+        isConnected = (sender, receiver) -> !sender.equals(EAST_1) && !receiver.equals(EAST_1);
+
+        announcers.get(EAST_2).recordLeader(0, 2, 10);
+        assertThat(directories.get(EAST_2).getAvailableNodes()).containsOnly(2, 3);
+        advanceSeconds(12);
+        MapRevision revisionWithoutNode = directories.get(EAST_2).getRevision();
+        announcers.get(EAST_1).recordLeader(0, LeaderDirectory.NO_LEADER, 10);
+        isConnected = (_, _) -> true;
+        advanceSeconds(5);
+
+        assertAvailableNodes(1, 2, 3);
+        assertThat(getAgreedRevision()).isGreaterThan(revisionWithoutNode);
+    }
+
+    @Test
+    void isolatedNodeKeepsItsPeersAndItsRevision() {
+        clusterVersion.activateVersion(ClusterVersion.V3);
+        MapRevision expectedRevision = startCluster();
+
+        isConnected = (sender, receiver) -> !sender.equals(EAST_3) && !receiver.equals(EAST_3);
+        advanceSeconds(30);
+
+        assertThat(directories.get(EAST_1).getAvailableNodes()).containsOnly(1, 2);
+        assertThat(directories.get(EAST_3).getAvailableNodes()).containsAnyOf(1, 2);
+        assertThat(getAgreedRevision()).isEqualTo(expectedRevision);
+    }
+
+    @Test
+    void publishesThatNodeWithoutPartitionsIsStopping() {
+        clusterVersion.activateVersion(ClusterVersion.V3);
+        MapRevision oldRevision = startCluster();
+
+        directories.get(EAST_3).setAcceptsClients(false);
+        advanceSeconds(1);
+
+        assertAvailableNodes(1, 2);
+        assertThat(getAgreedRevision()).isGreaterThan(oldRevision);
+    }
+
+    private void assertAvailableNodes(Integer... expectedNumbers) {
+        for (NodeId node : EAST_NODES) {
+            assertThat(directories.get(node).getAvailableNodes()).containsOnly(expectedNumbers);
+        }
+    }
+
     private MapRevision startCluster() {
         clusterVersion.activateVersion(ClusterVersion.V2);
         MEMBERS.forEach(this::startNode);

@@ -1,0 +1,45 @@
+package io.twinsite.shard.routing;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Derives {@link LeaderDirectory#getAvailableNodes} from the announcements of the local site's nodes
+ * (journal/sdk-lost-site.md).
+ */
+final class AvailabilityDetector {
+    /** Tolerates one lost announcement. */
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final LeaderDirectory directory;
+    private final Map<Integer, Long> contactNanosByNode = new TreeMap<>();
+    private boolean hasUnpublishedChange;
+
+    AvailabilityDetector(LeaderDirectory directory) {
+        this.directory = directory;
+    }
+
+    void recordAnnouncement(int nodeNumber, boolean acceptsClients, long nowNanos) {
+        contactNanosByNode.put(nodeNumber, nowNanos);
+        hasUnpublishedChange |= directory.setNodeAvailable(nodeNumber, acceptsClients);
+    }
+
+    /** An isolated node changes nothing: its clients need the other nodes, and must prefer their maps. */
+    void tick(int siteNodeCount, boolean isLeader, long nowNanos) {
+        contactNanosByNode.values().removeIf(contactNanos -> nowNanos - contactNanos > SILENCE_TIMEOUT_NANOS);
+        if (!isLeader && 2 * contactNanosByNode.size() <= siteNodeCount) {
+            return;
+        }
+        // Connected clients route nothing to a silent node without partitions, so they need no new revision.
+        for (int nodeNumber : directory.getAvailableNodes()) {
+            if (!contactNanosByNode.containsKey(nodeNumber)) {
+                directory.setNodeAvailable(nodeNumber, false);
+            }
+        }
+        if (hasUnpublishedChange) {
+            hasUnpublishedChange = false;
+            directory.requestEpoch();
+        }
+    }
+}
