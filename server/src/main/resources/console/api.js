@@ -35,11 +35,22 @@ export async function fetchJson(path) {
 }
 
 /**
+ * Like `Object.fromEntries`, but integer names keep their position instead of coming first.
+ * @param {[string, unknown][]} entries
+ */
+export function createOrderedObject(entries) {
+  return new Proxy(Object.fromEntries(entries), { ownKeys: () => entries.map(([name]) => name) });
+}
+
+/**
  * @param {string} name
  * @param {unknown} value
  * @param {{source: string}} [context]
  */
-function preserveNumber(name, value, context) {
+function preserveValue(name, value, context) {
+  if (value instanceof Object && Object.keys(value).some((member) => member.startsWith("~"))) {
+    return createOrderedObject(Object.entries(value).map(([member, child]) => [member.replace(/^~/, ""), child]));
+  }
   if (typeof value !== "number") {
     return value;
   }
@@ -50,10 +61,12 @@ function preserveNumber(name, value, context) {
 }
 
 /**
- * Like `fetchJson`, for a response with attributes: `JSON.stringify` reproduces each number as it was written.
+ * Like `fetchJson`, for a response with attributes: `JSON.stringify` reproduces each number and the order of members.
  * @param {string} path
  * @param {RequestInit} options
  */
 export async function fetchLosslessJson(path, options) {
-  return JSON.parse(await (await fetchResource(path, options)).text(), preserveNumber);
+  const json = await (await fetchResource(path, options)).text();
+  // `JSON.parse` sorts integer names, so each name that may be one, or start with "~", gets that prefix until it is revived.
+  return JSON.parse(json.replace(/[{,]\s*"(?=[\d\\~])(?=(?:[^"\\]|\\.)*"\s*:)/g, "$&~"), preserveValue);
 }

@@ -1,4 +1,4 @@
-import { fetchLosslessJson, fetchResource, HttpError } from "./api.js";
+import { createOrderedObject, fetchLosslessJson, fetchResource, HttpError } from "./api.js";
 import { formatDocumentPath } from "./keys.js";
 
 /** @type {Content} */
@@ -39,7 +39,7 @@ export async function fetchCurrentDocument(key, signal) {
   if (JSON.stringify(laterMetadata?.version) !== JSON.stringify(metadata.version)) {
     throw new Error("the document changed while it was read");
   }
-  const attributes = Object.fromEntries(Object.entries(metadata.attributes).filter(([name]) => !name.startsWith("_")));
+  const attributes = createOrderedObject(Object.entries(metadata.attributes).filter(([name]) => !name.startsWith("_")));
   const flags = Number(response.headers.get("Document-Flags"));
   return { metadata, content: { deleted: false, body, flags, attributes } };
 }
