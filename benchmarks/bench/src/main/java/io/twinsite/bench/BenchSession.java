@@ -11,6 +11,7 @@ import io.twinsite.bench.history.History;
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.LoadShape;
 import io.twinsite.bench.load.WorkerPool;
+import io.twinsite.bench.scenario.ClusterCounters;
 import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Workload;
 import io.twinsite.model.Site;
@@ -31,6 +32,7 @@ public final class BenchSession implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
+    private final ClusterFile cluster;
     private final Workload workload;
     private final ClientSettings settings;
     private final Consumer<String> progress;
@@ -42,6 +44,7 @@ public final class BenchSession implements AutoCloseable {
 
     /** Connects to both sites. {@code progress} receives one sentence for each phase. */
     public BenchSession(ClusterFile cluster, Workload workload, ClientSettings settings, Consumer<String> progress) {
+        this.cluster = cluster;
         this.workload = workload;
         this.settings = settings;
         this.progress = progress;
@@ -104,7 +107,11 @@ public final class BenchSession implements AutoCloseable {
             verifyReplicas();
         }
         progress.accept("Checking the history.");
-        return new HistoryChecker(workload.keys()::formatKey, workload.reusesDocuments(), violations)
+        return new HistoryChecker(
+                        workload.keys()::formatKey,
+                        workload.reusesDocuments(),
+                        ClusterCounters.hasPurgedTombstones(cluster),
+                        violations)
                 .checkHistory(history);
     }
 

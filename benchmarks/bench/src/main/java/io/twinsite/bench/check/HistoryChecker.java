@@ -21,6 +21,7 @@ public final class HistoryChecker {
 
     private final IntFunction<String> keyNames;
     private final boolean allowsEarlierVersions;
+    private final boolean allowsPurges;
     private final Violations violations;
     private final LongAdder keyCount = new LongAdder();
     private final LongAdder operationCount = new LongAdder();
@@ -34,8 +35,11 @@ public final class HistoryChecker {
      * Creates a checker that adds to {@code violations}.
      *
      * @param allowsEarlierVersions whether the documents existed before the history starts
+     * @param allowsPurges whether the cluster has purged tombstones
      */
-    public HistoryChecker(IntFunction<String> keyNames, boolean allowsEarlierVersions, Violations violations) {
+    public HistoryChecker(
+            IntFunction<String> keyNames, boolean allowsEarlierVersions, boolean allowsPurges, Violations violations) {
+        this.allowsPurges = allowsPurges;
         this.keyNames = keyNames;
         this.allowsEarlierVersions = allowsEarlierVersions;
         this.violations = violations;
@@ -66,7 +70,9 @@ public final class HistoryChecker {
         keyCount.increment();
         operations.forEach(this::countOperation);
         var history = new KeyHistory(
-                operations, () -> keyNames.apply(operations.getFirst().keyIndex()), violations);
+                allowsPurges ? PurgeReversal.reversePurges(operations) : operations,
+                () -> keyNames.apply(operations.getFirst().keyIndex()),
+                violations);
         var registry = new VersionRegistry(history, allowsEarlierVersions);
         for (Site site : Site.values()) {
             history.getSite(site).observations().forEach(registry::checkObservation);

@@ -58,6 +58,10 @@ public record Operation(
         return cas > 0 && type != OperationType.LOCK ? cas : 0;
     }
 
+    public Operation withResult(Outcome outcome, VersionVector vector) {
+        return new Operation(keyIndex, type, site, outcome, startNanos, endNanos, vector, cas, bodyId, relatedVersion);
+    }
+
     public boolean isSuccessful() {
         return outcome == Outcome.SUCCEEDED;
     }

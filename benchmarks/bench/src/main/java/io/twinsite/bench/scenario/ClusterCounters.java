@@ -12,11 +12,12 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** The sums of all nodes' Prometheus counters at one moment. A node's counters restart with its process. */
-record ClusterCounters(Map<String, Long> values) {
+public record ClusterCounters(Map<String, Long> values) {
     static final String SENT_MUTATIONS = "twinsite_replication_sent_mutations_total";
     static final String ELIDED_MUTATIONS = "twinsite_replication_elided_mutations_total";
     static final String METADATA_READS = "twinsite_store_metadata_reads_total";
     static final String DISCARDED_BODIES = "twinsite_store_bodies_discarded_total";
+    private static final String PURGED_TOMBSTONES = "twinsite_store_tombstones_purged_total";
 
     private static final Pattern SAMPLE = Pattern.compile("(?m)^(twinsite_\\w+_total)\\{.*} (\\S+)$");
 
@@ -32,6 +33,15 @@ record ClusterCounters(Map<String, Long> values) {
             }
         }
         return new ClusterCounters(values);
+    }
+
+    /** Returns false if a node does not answer. */
+    public static boolean hasPurgedTombstones(ClusterFile cluster) {
+        try {
+            return fetchCounters(cluster).getValue(PURGED_TOMBSTONES) > 0;
+        } catch (ToolException _) {
+            return false;
+        }
     }
 
     long getIncrease(String name, ClusterCounters earlier) {

@@ -69,7 +69,7 @@ final class TombstonesScenario implements Scenario {
                                         delete.isSuccessful() || delete.outcome() == Outcome.NOT_FOUND)));
     }
 
-    /** These reads stay out of the history, because the checker accepts a purged tombstone only in a final read. */
+    /** These polls stay out of the history. */
     private static int countDocumentsAndTombstones(ScenarioRun run) {
         var count = new AtomicInteger();
         for (Site site : Site.values()) {

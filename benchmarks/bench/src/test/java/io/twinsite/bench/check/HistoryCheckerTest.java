@@ -12,7 +12,6 @@ import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
-import io.twinsite.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryCheckerTest {
     private final ModelHistory model = new ModelHistory(7);
+    private boolean allowsPurges;
 
     @TempDir
     Path directory;
@@ -245,14 +245,42 @@ class HistoryCheckerTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "dropped_write|version_decreased")
     void acceptsKeyThatIsCreatedAgainAfterPurge() {
-        model.upsertDocument(EAST, 5);
-        model.writeDocument(EAST, OperationType.DELETE, 10, Outcome.SUCCEEDED);
-        model.purgeTombstones();
+        createAndPurgeDocument();
+        model.readDocument(WEST, OperationType.READ);
         model.upsertDocument(WEST, 20);
 
         assertViolations();
+        allowsPurges = false;
+        assertThat(checkOperations(model.operations, false).violationCounts())
+                .containsKey(ViolationKind.DROPPED_WRITE.getLabel());
+    }
+
+    @Test
+    void reportsWriteThatIsDroppedAfterPurge() {
+        createAndPurgeDocument();
+        model.operations.add(model.createOperation(
+                EAST, OperationType.UPSERT, Outcome.SUCCEEDED, new VersionVector(15, 0), 15, 99, Version.NONE));
+        model.upsertDocument(WEST, 20);
+        model.convergeSites();
+
+        assertThat(checkOperations(model.operations, false).violationCounts())
+                .containsKey(ViolationKind.DROPPED_WRITE.getLabel());
+    }
+
+    @Test
+    void acceptsCorrectHistoriesWithDeletesIfPurgesAreAllowed() {
+        allowsPurges = true;
+
+        assertThat(checkOperations(generateHistories(0), false).violations()).isEmpty();
+        assertThat(checkOperations(generateHistories(0.2), false).violations()).isEmpty();
+    }
+
+    private void createAndPurgeDocument() {
+        allowsPurges = true;
+        model.upsertDocument(EAST, 5);
+        model.writeDocument(EAST, OperationType.DELETE, 10, Outcome.SUCCEEDED);
+        model.purgeTombstones();
     }
 
     private CheckReport checkWithAbsentFinalReads() {
@@ -282,7 +310,7 @@ class HistoryCheckerTest {
             History.Recorder recorder = history.createRecorder();
             operations.forEach(recorder::recordOperation);
             recorder.flush();
-            return new HistoryChecker(index -> "seed-" + index, allowsEarlierVersions, new Violations())
+            return new HistoryChecker(index -> "seed-" + index, allowsEarlierVersions, allowsPurges, new Violations())
                     .checkHistory(history);
         }
     }
