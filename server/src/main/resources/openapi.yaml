@@ -928,6 +928,8 @@ components:
         link_sent_bytes: { type: [integer, "null"], format: int64 }
         link_received_bytes: { type: [integer, "null"], format: int64 }
         integrity: { oneOf: [{ $ref: "#/components/schemas/NodeIntegrity" }, { type: "null" }] }
+        member_state: { type: [string, "null"], enum: [active, drained, leaving, removed, null] }
+        unhealthy: { type: boolean, description: Whether the alert node_unhealthy names the node. }
     NodeIntegrity:
       type: object
       description: The node's damage, and its repairs and scrubs since it started.

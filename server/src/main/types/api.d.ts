@@ -62,6 +62,8 @@ interface NodeStatus {
   recovering_replica_count: number;
   disk_free_bytes: number;
   integrity: { damaged_record_count: number; damaged_replica_count: number } | null;
+  member_state: "active" | "drained" | "leaving" | "removed" | null;
+  unhealthy: boolean;
 }
 
 interface ReplicationSummary {

@@ -9,7 +9,15 @@ const LINK_STATE_CLASSES = {
   stalled: "error",
   unknown: "muted",
 };
-const NODE_STATE_CLASSES = { up: "ok", recovering: "warning", damaged: "error", unreachable: "error" };
+const NODE_STATE_CLASSES = {
+  up: "ok",
+  drained: "muted",
+  leaving: "muted",
+  recovering: "warning",
+  unhealthy: "error",
+  damaged: "error",
+  unreachable: "error",
+};
 const MAX_NAMED_NODE_COUNT = 6;
 
 /** @param {NodeStatus} node */
@@ -19,6 +27,12 @@ function getNodeState(node) {
   }
   if (node.integrity && node.integrity.damaged_record_count + node.integrity.damaged_replica_count > 0) {
     return "damaged";
+  }
+  if (node.unhealthy) {
+    return "unhealthy";
+  }
+  if (node.member_state === "drained" || node.member_state === "leaving") {
+    return node.member_state;
   }
   return node.recovering_replica_count > 0 ? "recovering" : "up";
 }

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.http.ClockSummary;
 import io.twinsite.protocol.http.ClusterStatus;
+import io.twinsite.protocol.http.MemberState;
 import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.PartitionSummary;
 import io.twinsite.protocol.http.ReplicationSummary;
@@ -141,7 +142,7 @@ public final class StatusPrinter {
             if (node.reachable()) {
                 table.addRow(
                         node.name(),
-                        "up",
+                        formatNodeState(node),
                         node.leaderCount(),
                         node.replicaCount(),
                         node.recoveringReplicaCount(),
@@ -154,6 +155,15 @@ public final class StatusPrinter {
             }
         }
         printSection(table);
+    }
+
+    private static String formatNodeState(NodeStatus node) {
+        if (node.unhealthy()) {
+            return "unhealthy";
+        }
+        return node.memberState() == null || node.memberState() == MemberState.ACTIVE
+                ? "up"
+                : formatConstant(node.memberState());
     }
 
     private static String formatFutureVersions(@Nullable ClockSummary clocks) {

@@ -15,7 +15,6 @@ import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.ReplicationSummary;
 import io.twinsite.protocol.http.ReplicationSummary.LinkState;
 import io.twinsite.protocol.http.SiteStatus;
-import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -231,7 +230,6 @@ class ConsoleMockIT {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "order of attribute members")
     void showsAttributeMembersInStoredOrder() {
         setRecord(
                 "key",
@@ -267,7 +265,7 @@ class ConsoleMockIT {
                 .mapToObj(number -> site + "-" + number)
                 .map(name -> unreachableNodes.contains(name)
                         ? NodeStatus.ofUnreachable(name)
-                        : new NodeStatus(name, true, "", 2, 0, leaderCount, 64, 0, 0, 0, 0, 0, 0, 0, null))
+                        : new NodeStatus(name, true, "", 2, 0, leaderCount, 64, 0, 0, 0, 0, 0, 0, 0, null, null, false))
                 .toList();
         var replication = new ReplicationSummary(LinkState.CONNECTED, true, 0, 0, 0, 0, 0, 0, 0, null, null, null);
         return new SiteStatus(site, true, 1024, 1024, 0, 0, 0, 0, 0, replication, null, 0, List.of(), List.of(), nodes);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param linkSentBytes replication bytes sent to the other site since the process started
  * @param linkReceivedBytes replication bytes received from the other site since the process started
  * @param integrity null if the node is unreachable or runs a release before 0.2.0
+ * @param memberState null in a report of a release before 0.3.0
+ * @param unhealthy whether the node hands over its leaderships because it is slower or more cut off than its peers
  */
 public record NodeStatus(
         String name,
@@ -27,7 +29,9 @@ public record NodeStatus(
         long diskTotalBytes,
         long linkSentBytes,
         long linkReceivedBytes,
-        @Nullable NodeIntegrity integrity)
+        @Nullable NodeIntegrity integrity,
+        @Nullable MemberState memberState,
+        boolean unhealthy)
         implements PartialReport {
     @Override
     public boolean isLowerBound(String propertyName) {
@@ -35,6 +39,27 @@ public record NodeStatus(
     }
 
     public static NodeStatus ofUnreachable(String name) {
-        return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+        return new NodeStatus(name, false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, false);
+    }
+
+    public NodeStatus withState(@Nullable MemberState memberState, boolean unhealthy) {
+        return new NodeStatus(
+                name,
+                reachable,
+                version,
+                clusterVersion,
+                uptimeMillis,
+                leaderCount,
+                replicaCount,
+                recoveringReplicaCount,
+                processCpuMillis,
+                heapUsedBytes,
+                diskFreeBytes,
+                diskTotalBytes,
+                linkSentBytes,
+                linkReceivedBytes,
+                integrity,
+                memberState,
+                unhealthy);
     }
 }

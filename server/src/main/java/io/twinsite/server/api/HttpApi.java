@@ -55,7 +55,7 @@ public final class HttpApi {
         routes.addAll(new RestoreRoutes(services, documents, conflictLog).getRoutes());
         routes.addAll(
                 new ChangeFeedRoutes(services, router, replicas, conflictLog, JsonViews::toConflictJson).getRoutes());
-        routes.addAll(new StatusRoutes(services, statusCollector, health).getRoutes());
+        routes.addAll(new StatusRoutes(services, statusCollector, health, membership).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());
         routes.addAll(new ReplicationRoutes(services, router, replicas, membership::trustLocalMemberTable).getRoutes());
         routes.addAll(new ClockRoutes(services).getRoutes());

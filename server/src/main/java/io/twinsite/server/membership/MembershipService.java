@@ -60,6 +60,11 @@ public final class MembershipService {
         holderReports.trustLocalMemberTable();
     }
 
+    public @Nullable MemberState findMemberState(NodeId node) {
+        MemberTable.Entry entry = registry.getEntries().get(node);
+        return entry == null ? null : entry.state();
+    }
+
     /** {@code impairedNodes} returns the nodes of this site that cannot sync, or may hold damaged data. */
     public List<Route> getRoutes(Supplier<Set<Integer>> impairedNodes) {
         return Stream.concat(

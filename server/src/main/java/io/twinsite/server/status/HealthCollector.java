@@ -1,12 +1,12 @@
 package io.twinsite.server.status;
 
 import io.twinsite.model.Site;
-import io.twinsite.protocol.http.Alert;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.health.HealthStatus;
 import io.twinsite.shard.peer.NodeId;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -35,8 +35,8 @@ public final class HealthCollector {
                 .collect(Collectors.toSet());
     }
 
-    List<Alert> findAlerts(List<Site> sites) {
-        return HealthReport.findAlerts(poll.collectReports(services.members().getNodeIds(sites)));
+    NavigableMap<NodeId, HealthReport> collectReports(List<Site> sites) {
+        return poll.collectReports(services.members().getNodeIds(sites));
     }
 
     HealthReport measureLocalHealth() {

@@ -107,6 +107,8 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
                 resources.diskTotalBytes(),
                 streamLinks().mapToLong(LinkStatus::sentBytes).sum(),
                 streamLinks().mapToLong(LinkStatus::receivedBytes).sum(),
-                DamageSummaries.summarizeNode(this));
+                DamageSummaries.summarizeNode(this),
+                null,
+                false);
     }
 }

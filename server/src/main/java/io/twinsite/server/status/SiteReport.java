@@ -7,6 +7,7 @@ import io.twinsite.protocol.http.NodeStatus;
 import io.twinsite.protocol.http.PartitionSummary;
 import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.raft.GroupStatus;
+import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import io.twinsite.server.status.ShardReport.BlockedGroup;
 import io.twinsite.server.status.ShardReport.LedPartition;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,7 +137,41 @@ public final class SiteReport {
                 .toList();
     }
 
-    SiteStatus toSiteStatus() {
+    /** Returns whether a partition or its stream lacks a leader, which a transfer of leadership could explain. */
+    boolean mayShowLeaderChange() {
+        return getUnreachableNodes().isEmpty()
+                && (IntStream.range(0, partitionCount)
+                                .anyMatch(partition -> !leaders.containsKey(partition) && !isBlocked(partition))
+                        || backlogs.values().stream()
+                                .anyMatch(stream -> stream.state() == StreamState.NO_REMOTE_LEADER));
+    }
+
+    /** Returns {@code laterReport}, in which a local or remote leader is missing only if this report lacks it too. */
+    SiteReport mergeLaterReport(SiteReport laterReport) {
+        var merged = new SiteReport(site, partitionCount, laterReport.members, laterReport.getNodeReports());
+        merged.backlogs.replaceAll(
+                (partition, stream) -> stream.state() == StreamState.NO_REMOTE_LEADER && isStreaming(partition)
+                        ? new StreamStatus(
+                                partition,
+                                StreamState.HANDSHAKING,
+                                stream.backlogCount(),
+                                stream.backlogBytes(),
+                                stream.unreleasedCount(),
+                                stream.lagMillis())
+                        : stream);
+        leaders.forEach((partition, leader) -> {
+            if (merged.reportsByNode.containsKey(leader.node())
+                    && !merged.isBlocked(partition)
+                    && merged.leaders.putIfAbsent(partition, leader) == null
+                    && backlogs.containsKey(partition)) {
+                merged.backlogs.put(partition, backlogs.get(partition));
+            }
+        });
+        return merged;
+    }
+
+    /** {@code stateAdder} completes each node's status with what its own report lacks. */
+    SiteStatus toSiteStatus(BiFunction<NodeId, NodeStatus, NodeStatus> stateAdder) {
         List<PartitionSummary> worstPartitions = summarizePartitions().stream()
                 .filter(partition ->
                         !reportsByNode.isEmpty() && (partition.problem() != null || partition.backlogCount() > 0))
@@ -144,9 +180,11 @@ public final class SiteReport {
                 .limit(WORST_PARTITION_COUNT)
                 .toList();
         List<NodeStatus> nodes = members.stream()
-                .map(member -> Optional.ofNullable(reportsByNode.get(member))
-                        .map(NodeReport::toNodeStatus)
-                        .orElse(NodeStatus.ofUnreachable(member.toString())))
+                .map(member -> stateAdder.apply(
+                        member,
+                        Optional.ofNullable(reportsByNode.get(member))
+                                .map(NodeReport::toNodeStatus)
+                                .orElse(NodeStatus.ofUnreachable(member.toString()))))
                 .toList();
         return new SiteStatus(
                 site.getName(),
@@ -188,6 +226,11 @@ public final class SiteReport {
                         group.partition(),
                         group,
                         (first, second) -> first.cause().compareTo(second.cause()) > 0 ? first : second));
+    }
+
+    private boolean isStreaming(int partition) {
+        StreamStatus stream = backlogs.get(partition);
+        return stream == null ? leaders.containsKey(partition) : stream.state() == StreamState.STREAMING;
     }
 
     // A lost document counts only while a replica of this site has not answered the search for it.

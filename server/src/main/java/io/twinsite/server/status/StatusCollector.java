@@ -14,6 +14,10 @@ import java.util.Objects;
 /** Collects reports from the nodes of both sites, with one concurrent call to each. */
 public final class StatusCollector {
     static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Longer than a transfer of leadership takes. */
+    private static final Duration ELECTION_RECHECK_DELAY = Duration.ofMillis(300);
+
     private static final String VERSION =
             Objects.requireNonNullElse(StatusCollector.class.getPackage().getImplementationVersion(), "development");
 
@@ -41,6 +45,18 @@ public final class StatusCollector {
                     return new SiteReport(site, services.config().partitionCount(), members, reports);
                 })
                 .toList();
+    }
+
+    /** Like {@link #collectReports}, but a partition that is only changing its leader is not reported as leaderless. */
+    List<SiteReport> collectSettledReports(List<Site> sites) {
+        return Blocking.mapConcurrently(collectReports(sites), report -> {
+            if (!report.mayShowLeaderChange()) {
+                return report;
+            }
+            Blocking.sleepFor(ELECTION_RECHECK_DELAY);
+            return report.mergeLaterReport(
+                    collectReports(List.of(report.getSite())).getFirst());
+        });
     }
 
     NodeReport createLocalReport() {

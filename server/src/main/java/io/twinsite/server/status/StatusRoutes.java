@@ -18,9 +18,11 @@ import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
+import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import io.twinsite.shard.Readiness;
+import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.routing.LeaderDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -40,10 +43,13 @@ public final class StatusRoutes {
     private final NodeServices services;
     private final StatusCollector collector;
     private final HealthCollector health;
+    private final MembershipService membership;
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private volatile boolean hasBeenReady;
 
-    public StatusRoutes(NodeServices services, StatusCollector collector, HealthCollector health) {
+    public StatusRoutes(
+            NodeServices services, StatusCollector collector, HealthCollector health, MembershipService membership) {
+        this.membership = membership;
         this.health = health;
         this.services = services;
         this.collector = collector;
@@ -72,16 +78,27 @@ public final class StatusRoutes {
 
     private ApiResponse getStatus(ApiRequest request) {
         List<Site> scope = parseScope(request);
-        var healthAlerts = CompletableFuture.supplyAsync(() -> health.findAlerts(scope), Thread::startVirtualThread);
-        List<SiteReport> sites = collector.collectReports(scope);
+        var healthReports =
+                CompletableFuture.supplyAsync(() -> health.collectReports(scope), Thread::startVirtualThread);
+        List<SiteReport> sites = collector.collectSettledReports(scope);
         Duration clockSkewBound = services.config().tuning().clockSkewBound();
         List<Alert> alerts = new ArrayList<>(AlertRules.findAlerts(sites, clockSkewBound));
-        alerts.addAll(Blocking.awaitResult(healthAlerts));
+        NavigableMap<NodeId, HealthReport> healthByNode = Blocking.awaitResult(healthReports);
+        alerts.addAll(HealthReport.findAlerts(healthByNode));
         return ApiResponse.ofJson(new ClusterStatus(
                 services.self().toString(),
                 alerts.isEmpty(),
                 alerts,
-                sites.stream().map(SiteReport::toSiteStatus).toList()));
+                sites.stream()
+                        .map(site -> site.toSiteStatus((node, status) -> status.withState(
+                                membership.findMemberState(node),
+                                healthByNode.containsKey(node)
+                                        && !healthByNode
+                                                .get(node)
+                                                .status()
+                                                .findings()
+                                                .isEmpty())))
+                        .toList()));
     }
 
     private ApiResponse listPartitions(ApiRequest request) {

@@ -11,6 +11,7 @@ import io.twinsite.protocol.http.Alert.Cause;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ReplicationSummary;
 import io.twinsite.protocol.http.ScrubStatus;
+import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
@@ -63,8 +64,7 @@ class AlertRulesTest {
     void estimatesNoDrainTimeForYoungBacklogOnStalledLink() {
         backlogs = List.of(new StreamStatus(0, StreamState.LINK_STALLED, 10, 10_000, 10, 90));
 
-        assertThat(createSiteReport().toSiteStatus().replication().drainSeconds())
-                .isNull();
+        assertThat(createSiteStatus().replication().drainSeconds()).isNull();
     }
 
     @Test
@@ -81,8 +81,7 @@ class AlertRulesTest {
         backlogs = List.of(new StreamStatus(0, StreamState.STREAMING, 3000, 300_000, 3000, 30_000));
         backlogGrowthBytesPerSecond = -30_000;
 
-        assertThat(createSiteReport().toSiteStatus().replication().drainSeconds())
-                .isEqualTo(10);
+        assertThat(createSiteStatus().replication().drainSeconds()).isEqualTo(10);
         assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.REPLICATION_LAGGING);
     }
 
@@ -91,7 +90,7 @@ class AlertRulesTest {
         backlogs = List.of(new StreamStatus(0, StreamState.LINK_STALLED, 4000, 400_000, 4000, 40_000));
         backlogGrowthBytesPerSecond = 10_000;
 
-        ReplicationSummary replication = createSiteReport().toSiteStatus().replication();
+        ReplicationSummary replication = createSiteStatus().replication();
 
         assertThat(replication.diskBudgetSeconds()).isEqualTo(60);
         assertThat(replication.drainSeconds()).isNull();
@@ -128,7 +127,7 @@ class AlertRulesTest {
     void countsWaitingPartitionAsNotServing() {
         isAwaitingPeer = true;
 
-        assertThat(createSiteReport().toSiteStatus().servingPartitionCount()).isZero();
+        assertThat(createSiteStatus().servingPartitionCount()).isZero();
         assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.PARTITION_WAITING);
     }
 
@@ -136,7 +135,7 @@ class AlertRulesTest {
     void countsRebuildingPartitionAsNotServing() {
         recoveryState = RecoveryState.REBUILDING;
 
-        assertThat(createSiteReport().toSiteStatus().servingPartitionCount()).isZero();
+        assertThat(createSiteStatus().servingPartitionCount()).isZero();
         assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.SITES_MERGING);
     }
 
@@ -151,17 +150,14 @@ class AlertRulesTest {
 
     @Test
     void reportsFutureVersionCountAsUnknownUnlessEveryLeaderKnowsIt() {
-        assertThat(createSiteReport().toSiteStatus().clocks().futureVersionCount())
-                .isZero();
+        assertThat(createSiteStatus().clocks().futureVersionCount()).isZero();
 
         futureVersionCount = null;
-        assertThat(createSiteReport().toSiteStatus().clocks().futureVersionCount())
-                .isNull();
+        assertThat(createSiteStatus().clocks().futureVersionCount()).isNull();
 
         futureVersionCount = 0L;
         blockedGroups = List.of(new ShardReport.BlockedGroup(1, GroupStatus.BlockedCause.AWAITING_REPORTS, List.of(3)));
-        assertThat(createSiteReport().toSiteStatus().clocks().futureVersionCount())
-                .isNull();
+        assertThat(createSiteStatus().clocks().futureVersionCount()).isNull();
     }
 
     @Test
@@ -255,6 +251,33 @@ class AlertRulesTest {
     }
 
     @Test
+    void countsPartitionAsLeaderlessOnlyIfElectionPersistsOrIsBlocked() {
+        SiteReport serving = createSiteReport();
+        SiteReport electing = createLeaderlessReport(GroupStatus.BlockedCause.ELECTION_IN_PROGRESS);
+        SiteReport blocked = createLeaderlessReport(GroupStatus.BlockedCause.QUORUM_UNAVAILABLE);
+
+        assertThat(List.of(serving, electing, blocked))
+                .map(SiteReport::mayShowLeaderChange)
+                .containsExactly(false, true, false);
+        assertThat(electing.mergeLaterReport(serving).isComplete()).isTrue();
+        assertThat(serving.mergeLaterReport(electing).isComplete()).isTrue();
+        assertThat(electing.mergeLaterReport(electing).isComplete()).isFalse();
+        assertThat(serving.mergeLaterReport(blocked).isComplete()).isFalse();
+    }
+
+    @Test
+    void reportsStallOnlyIfRemoteLeaderIsMissingTwice() {
+        SiteReport streaming = createSiteReport();
+        backlogs = List.of(new StreamStatus(0, StreamState.NO_REMOTE_LEADER, 1, 1, 1, 1));
+        SiteReport stalled = createSiteReport();
+
+        assertThat(stalled.mayShowLeaderChange()).isTrue();
+        assertThat(List.of(streaming.mergeLaterReport(stalled), stalled.mergeLaterReport(stalled)))
+                .map(report -> ReplicationEstimates.summarizeReplication(report).linkState())
+                .containsExactly(ReplicationSummary.LinkState.CONNECTED, ReplicationSummary.LinkState.STALLED);
+    }
+
+    @Test
     void runbookCoversEveryCause() throws IOException {
         assertThat(Files.readString(Path.of("../docs/runbook.md")))
                 .contains(Stream.of(Cause.values())
@@ -264,6 +287,32 @@ class AlertRulesTest {
 
     private List<Alert> findAlerts() {
         return AlertRules.findAlerts(List.of(createSiteReport()), Duration.ofSeconds(5));
+    }
+
+    private SiteStatus createSiteStatus() {
+        return createSiteReport().toSiteStatus((_, status) -> status);
+    }
+
+    private SiteReport createLeaderlessReport(GroupStatus.BlockedCause cause) {
+        NodeReport node = createNodeReport();
+        ShardReport shard = node.shards().getFirst();
+        var leaderlessShard = new ShardReport(
+                List.of(),
+                List.of(new ShardReport.BlockedGroup(0, cause, List.of())),
+                1,
+                0,
+                0,
+                shard.replicator(),
+                Map.of(),
+                0,
+                0,
+                clocks,
+                damage);
+        return new SiteReport(
+                Site.EAST,
+                1,
+                List.of(NODE),
+                List.of(new NodeReport(NODE, node.resources(), node.rates(), List.of(leaderlessShard))));
     }
 
     private SiteReport createSiteReport() {
