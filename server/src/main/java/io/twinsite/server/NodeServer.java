@@ -39,6 +39,7 @@ import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.SpaceLevel;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,11 +117,11 @@ final class NodeServer {
                 new ShardGroup(runners, config.partitionCount()));
     }
 
-    void startNode() {
+    void startNode(Path configFile) {
         List<Membership> initialMemberships = ShardSettingsFactory.computeInitialMemberships(config);
         var membership = new MembershipService(services, storage.getClusterVersion(), initialMemberships);
         startShards(initialMemberships);
-        membership.startService(() -> System.exit(0));
+        membership.startService(configFile, () -> System.exit(0));
         List<EventLoop> shardLoops =
                 runners.stream().map(ShardRunner::getEventLoop).toList();
         var gateways = Gateways.createGateways(services);

@@ -23,7 +23,7 @@ public final class ServerMain {
         }
         try {
             var config = NodeConfig.read(Path.of(arguments[1]));
-            new NodeServer(config).startNode();
+            new NodeServer(config).startNode(Path.of(arguments[1]));
             LOG.info(
                     "{} started: kv_address={}, http_address={}",
                     config.name(),

@@ -16,7 +16,7 @@ public final class TrainingMain {
                 .thenRun(() -> Runtime.getRuntime().halt(ServerMain.EXIT_FAILURE));
         try {
             for (String configFile : configFiles) {
-                new NodeServer(NodeConfig.read(Path.of(configFile))).startNode();
+                new NodeServer(NodeConfig.read(Path.of(configFile))).startNode(Path.of(configFile));
             }
         } catch (RuntimeException e) {
             LoggerFactory.getLogger(TrainingMain.class).error("cannot start", e);

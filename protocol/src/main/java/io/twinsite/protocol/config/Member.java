@@ -25,6 +25,11 @@ public record Member(
         Validation.requirePort("peer_port", peerPort);
     }
 
+    public Member withAddressesOf(Member other) {
+        return new Member(
+                name, other.host, other.kvPort, other.httpPort, other.peerPort, rack, other.linkAddress, initial);
+    }
+
     public Address getKvAddress() {
         return new Address(host, kvPort);
     }

@@ -3,15 +3,20 @@ package io.twinsite.server.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
+import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.shard.peer.NodeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,7 @@ final class MemberRegistry {
     private final NodeConfig config;
     private final MemberFile file;
     private volatile MemberTable table;
+    private volatile Map<NodeName, Member> reloadedMembers = Map.of();
 
     MemberRegistry(NodeConfig config, ClusterVersion version) {
         this.config = config;
@@ -53,7 +59,21 @@ final class MemberRegistry {
                 entries.putIfAbsent(node, createConfiguredEntry(member));
             }
         }
+        entries.replaceAll((_, entry) ->
+                new MemberTable.Entry(withReloadedAddresses(entry.member()), entry.state(), entry.version()));
         return entries;
+    }
+
+    /** Adopts the other nodes' addresses from a newer version of the configuration file. The rest of it needs a restart. */
+    void reloadAddresses(NodeConfig fileConfig) {
+        if (!fileConfig.clusterId().equals(config.clusterId())
+                || !fileConfig.name().equals(config.name())) {
+            throw new ConfigException("the configuration file is that of another node: name=%s, cluster_id=%s"
+                    .formatted(fileConfig.name(), fileConfig.clusterId()));
+        }
+        reloadedMembers = fileConfig.members().stream()
+                .filter(member -> !member.name().equals(config.name()))
+                .collect(Collectors.toUnmodifiableMap(Member::name, Function.identity()));
     }
 
     /**
@@ -67,6 +87,7 @@ final class MemberRegistry {
         Set<NodeId> knownNodes = getEntries().keySet();
         return config.members().stream()
                 .filter(member -> !knownNodes.contains(ClusterMembers.toNodeId(member.name())))
+                .map(this::withReloadedAddresses)
                 .toList();
     }
 
@@ -96,6 +117,10 @@ final class MemberRegistry {
                             "member changed: name={}, state={}", entry.member().name(), entry.state()));
             table = merged;
         }
+    }
+
+    private Member withReloadedAddresses(Member member) {
+        return member.withAddressesOf(reloadedMembers.getOrDefault(member.name(), member));
     }
 
     private static MemberTable.Entry createConfiguredEntry(Member member) {

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Member;
+import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.http.Route;
+import io.twinsite.server.node.ConfigReload;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,6 +36,7 @@ public final class MembershipService {
     private static final Duration REMOVED_EXIT_DELAY = Duration.ofSeconds(10);
 
     private static final Duration LEAVING_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeServices services;
     private final MemberRegistry registry;
@@ -40,7 +45,7 @@ public final class MembershipService {
     private final PlacementService placement;
     private final LeadershipDrain drain;
     private final HolderReportCollector holderReports;
-    private @Nullable MemberTable appliedTable;
+    private SortedMap<NodeId, MemberTable.Entry> appliedEntries = Collections.emptySortedMap();
     private List<Member> appliedSeeds = List.of();
     private @Nullable Deadline leavingPollDeadline;
     private @Nullable Deadline exitDeadline;
@@ -81,7 +86,7 @@ public final class MembershipService {
     }
 
     /** The shards must be open. {@code onRemoved} must end the process. */
-    public void startService(Runnable onRemoved) {
+    public void startService(Path configFile, Runnable onRemoved) {
         applyTable();
         startLoop("member-exchange", () -> {
             applyTable();
@@ -96,6 +101,10 @@ public final class MembershipService {
                 onRemoved.run();
             }
         });
+        startLoop(
+                "addresses",
+                RELOAD_INTERVAL,
+                new ConfigReload("addresses", () -> registry.reloadAddresses(NodeConfig.read(configFile))));
         holderReports.attachToShards();
         startLoop("holder-reports", holderReports::collectIfRequested);
         startLoop(
@@ -111,14 +120,19 @@ public final class MembershipService {
     }
 
     private void applyTable() {
-        MemberTable table = registry.getTable();
+        SortedMap<NodeId, MemberTable.Entry> entries = registry.getEntries();
         List<Member> seeds = exchange.hasMergedTableOfInitialNode() ? List.of() : registry.listSeedMembers();
-        if (table.equals(appliedTable) && seeds.equals(appliedSeeds)) {
+        if (entries.equals(appliedEntries) && seeds.equals(appliedSeeds)) {
             return;
         }
-        appliedTable = table;
+        boolean hasMovedLocalNode = appliedEntries.entrySet().stream()
+                .anyMatch(applied -> applied.getKey().site() == services.self().site()
+                        && !applied.getValue()
+                                .member()
+                                .equals(requireNonNull(entries.get(applied.getKey()))
+                                        .member()));
+        appliedEntries = entries;
         appliedSeeds = seeds;
-        SortedMap<NodeId, MemberTable.Entry> entries = registry.getEntries();
         services.members()
                 .replaceMembers(Stream.concat(
                                 seeds.stream(),
@@ -127,6 +141,9 @@ public final class MembershipService {
                                         .map(MemberTable.Entry::member))
                         .toList());
         services.leaders().recordKnownNodeCount(entries.size());
+        if (hasMovedLocalNode) {
+            services.leaders().requestEpoch();
+        }
         MemberState state = requireNonNull(entries.get(services.self())).state();
         drain.applyState(state);
         leavingPollDeadline = state == MemberState.LEAVING ? Deadline.fromNow(LEAVING_POLL_INTERVAL) : null;
@@ -134,11 +151,15 @@ public final class MembershipService {
     }
 
     private static void startLoop(String name, Runnable step) {
+        startLoop(name, PlacementCoordinator.POLL_INTERVAL, step);
+    }
+
+    private static void startLoop(String name, Duration interval, Runnable step) {
         var task = new PeriodicTask(step);
         Thread.ofPlatform().name(name).daemon().start(() -> {
             while (true) {
                 task.run();
-                Blocking.sleepFor(PlacementCoordinator.POLL_INTERVAL);
+                Blocking.sleepFor(interval);
             }
         });
     }

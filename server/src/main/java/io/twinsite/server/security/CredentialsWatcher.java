@@ -1,13 +1,11 @@
 package io.twinsite.server.security;
 
-import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.Credentials;
+import io.twinsite.server.node.ConfigReload;
 import io.twinsite.server.task.PeriodicTask;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,13 +14,14 @@ public final class CredentialsWatcher {
     private static final Logger LOG = LoggerFactory.getLogger(CredentialsWatcher.class);
     private static final long POLL_INTERVAL_SECONDS = 1;
 
-    private final Path file;
-    private final Authenticator authenticator;
-    private @Nullable String lastError;
+    private final ConfigReload reload;
 
     public CredentialsWatcher(Path file, Authenticator authenticator) {
-        this.file = file;
-        this.authenticator = authenticator;
+        reload = new ConfigReload("users", () -> {
+            if (authenticator.replaceUsers(Credentials.read(file).users())) {
+                LOG.info("reloaded the users: file={}", file);
+            }
+        });
     }
 
     public void startPolling() {
@@ -36,16 +35,6 @@ public final class CredentialsWatcher {
     }
 
     void reloadUsers() {
-        try {
-            if (authenticator.replaceUsers(Credentials.read(file).users())) {
-                LOG.info("reloaded the users: file={}", file);
-            }
-            lastError = null;
-        } catch (ConfigException exception) {
-            if (!Objects.equals(exception.getMessage(), lastError)) {
-                LOG.warn("keeping the previous users: {}", exception.getMessage());
-            }
-            lastError = exception.getMessage();
-        }
+        reload.run();
     }
 }

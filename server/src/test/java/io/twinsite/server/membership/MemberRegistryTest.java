@@ -1,6 +1,7 @@
 package io.twinsite.server.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Member;
@@ -8,7 +9,6 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Tuning;
 import io.twinsite.protocol.http.MemberState;
-import io.twinsite.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,17 +31,24 @@ class MemberRegistryTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"east-3", "east-7"})
-    @ExpectedFailure(messagePattern = "new-host")
-    void dialsNodeAtAddressThatItAnnounces(String name, @TempDir Path directory) {
+    void dialsNodeAtAddressInChangedConfigurationFile(String name, @TempDir Path directory) {
         MemberRegistry registry = createRegistry(directory);
         Member old = createMember(name);
         registry.mergeEntries(List.of(new MemberTable.Entry(old, MemberState.ACTIVE, 7)));
         var moved = new Member(old.name(), "new-host", 1, 2, 3, old.rack(), null, old.initial());
 
-        registry.mergeEntries(List.of(new MemberTable.Entry(moved, MemberState.ACTIVE, 0)));
+        registry.reloadAddresses(createConfig(directory, "test", List.of(moved, createMember("east-6"))));
 
         assertThat(registry.getSiteEntries().get(old.name().number()).member().host())
                 .isEqualTo("new-host");
+    }
+
+    @Test
+    void ignoresConfigurationFileOfAnotherCluster(@TempDir Path directory) {
+        MemberRegistry registry = createRegistry(directory);
+        NodeConfig config = createConfig(directory, "other", List.of(createMember("east-6")));
+
+        assertThatThrownBy(() -> registry.reloadAddresses(config)).hasMessageContaining("cluster_id=other");
     }
 
     private static MemberRegistry createRegistry(Path directory) {
@@ -49,22 +56,24 @@ class MemberRegistryTest {
                         "east-1", "east-2", "east-3", "east-4", "east-5", "east-6", "west-1", "west-2", "west-3")
                 .map(MemberRegistryTest::createMember)
                 .toList();
-        return new MemberRegistry(
-                new NodeConfig(
-                        NodeName.parse("east-6"),
-                        "test",
-                        directory,
-                        "localhost",
-                        16,
-                        1,
-                        null,
-                        null,
-                        members,
-                        directory,
-                        null,
-                        false,
-                        Tuning.DEFAULTS),
-                ClusterVersion.createLatest());
+        return new MemberRegistry(createConfig(directory, "test", members), ClusterVersion.createLatest());
+    }
+
+    private static NodeConfig createConfig(Path directory, String clusterId, List<Member> members) {
+        return new NodeConfig(
+                NodeName.parse("east-6"),
+                clusterId,
+                directory,
+                "localhost",
+                16,
+                1,
+                null,
+                null,
+                members,
+                directory,
+                null,
+                false,
+                Tuning.DEFAULTS);
     }
 
     private static Member createMember(String text) {

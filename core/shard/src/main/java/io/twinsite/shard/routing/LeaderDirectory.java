@@ -164,7 +164,8 @@ public final class LeaderDirectory {
         return !isLocalLeader(nodeNumber);
     }
 
-    synchronized void requestEpoch() {
+    /** Makes connected clients accept the current map. */
+    public synchronized void requestEpoch() {
         revisions.requestEpoch();
     }
 

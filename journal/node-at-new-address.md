@@ -1,0 +1,8 @@
+# A node could not return at a new address
+
+- **Found by** an independent test of the operator's procedures.
+- **Symptom.** `add-node` waited for ever for a node that was added again at another address. Only a restart of the other nodes made them read it, and at a site of three, `ok-to-stop` refuses that while one node is unreachable.
+- **Cause.** A node read the other nodes' addresses once, at its start.
+- **Fix.** It reads them from `node.json` every second, as it does the users. A changed address starts a map epoch, so that connected SDKs follow.
+- **Rejected.** Trusting the address that a node announces. Configuration files may name a proxy or gateway instead, and a replaced host that boots again would take its name back.
+- **Test.** `MemberRegistryTest`.
