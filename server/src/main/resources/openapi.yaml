@@ -928,7 +928,7 @@ components:
         link_sent_bytes: { type: [integer, "null"], format: int64 }
         link_received_bytes: { type: [integer, "null"], format: int64 }
         integrity: { oneOf: [{ $ref: "#/components/schemas/NodeIntegrity" }, { type: "null" }] }
-        member_state: { type: [string, "null"], enum: [active, drained, leaving, removed, null] }
+        member_state: { oneOf: [{ enum: [active, drained, leaving, removed] }, { type: "null" }] }
         unhealthy: { type: boolean, description: Whether the alert node_unhealthy names the node. }
     NodeIntegrity:
       type: object

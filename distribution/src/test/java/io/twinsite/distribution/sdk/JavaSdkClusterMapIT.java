@@ -38,7 +38,7 @@ class JavaSdkClusterMapIT {
                         user,
                         environment -> environment.scheduler(Schedulers.fromExecutorService(scheduler)))) {
             Collection collection = connection.bucket(ClusterFile.BUCKET).defaultCollection();
-            CLUSTER.runTwinsite("cluster", "drain", "east-1").assertSuccess();
+            CLUSTER.runTwinsite("node", "stop", "east-1").assertSuccess();
             collection.exists("key");
             // The SDK sends the health check of waitUntilReady to any manager, so a failed node must not be one.
             Conditions.waitUntilAsserted(() -> assertThat(collection.core().nodes())
@@ -49,8 +49,10 @@ class JavaSdkClusterMapIT {
             var schedulerRelease = new CompletableFuture<Void>();
             scheduler.execute(schedulerRelease::join);
             try {
-                CLUSTER.runTwinsite("cluster", "drain", "east-1", "--undo").assertSuccess();
-                CLUSTER.runTwinsite("cluster", "drain", "east-2").assertSuccess();
+                CLUSTER.runTwinsite("node", "start", "east-1").assertSuccess();
+                CLUSTER.runTwinsite("cluster", "ok-to-stop", "east-2", "--wait=60s")
+                        .assertSuccess();
+                CLUSTER.runTwinsite("node", "stop", "east-2").assertSuccess();
                 Conditions.waitUntilAsserted(() -> {
                     responses.addAll(sendRequests(collection));
                     assertThat(getMappedKvPorts(collection)).containsExactly(getKvPort(0), getKvPort(2));
