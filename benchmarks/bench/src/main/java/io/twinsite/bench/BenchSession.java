@@ -11,7 +11,6 @@ import io.twinsite.bench.history.History;
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.LoadShape;
 import io.twinsite.bench.load.WorkerPool;
-import io.twinsite.bench.scenario.ClusterCounters;
 import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Workload;
 import io.twinsite.model.Site;

@@ -1,6 +1,7 @@
 package io.twinsite.bench.scenario;
 
 import io.twinsite.bench.BenchSession;
+import io.twinsite.bench.ClusterCounters;
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.workload.KeySpace;

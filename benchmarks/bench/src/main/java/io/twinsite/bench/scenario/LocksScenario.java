@@ -2,6 +2,7 @@ package io.twinsite.bench.scenario;
 
 import static io.twinsite.model.Site.EAST;
 
+import io.twinsite.bench.ClusterCounters;
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.Locking;
 import io.twinsite.bench.report.Distribution;

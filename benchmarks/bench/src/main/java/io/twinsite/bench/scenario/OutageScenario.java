@@ -4,6 +4,7 @@ import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 
 import io.twinsite.bench.BenchSession;
+import io.twinsite.bench.ClusterCounters;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Mix;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.twinsite.bench.BenchSession;
+import io.twinsite.bench.ClusterCounters;
 import io.twinsite.bench.check.CheckReport;
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.LoadShape;

@@ -1,4 +1,4 @@
-package io.twinsite.bench.scenario;
+package io.twinsite.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,15 +13,15 @@ import java.util.regex.Pattern;
 
 /** The sums of all nodes' Prometheus counters at one moment. A node's counters restart with its process. */
 public record ClusterCounters(Map<String, Long> values) {
-    static final String SENT_MUTATIONS = "twinsite_replication_sent_mutations_total";
-    static final String ELIDED_MUTATIONS = "twinsite_replication_elided_mutations_total";
-    static final String METADATA_READS = "twinsite_store_metadata_reads_total";
-    static final String DISCARDED_BODIES = "twinsite_store_bodies_discarded_total";
+    public static final String SENT_MUTATIONS = "twinsite_replication_sent_mutations_total";
+    public static final String ELIDED_MUTATIONS = "twinsite_replication_elided_mutations_total";
+    public static final String METADATA_READS = "twinsite_store_metadata_reads_total";
+    public static final String DISCARDED_BODIES = "twinsite_store_bodies_discarded_total";
     private static final String PURGED_TOMBSTONES = "twinsite_store_tombstones_purged_total";
 
     private static final Pattern SAMPLE = Pattern.compile("(?m)^(twinsite_\\w+_total)\\{.*} (\\S+)$");
 
-    static ClusterCounters fetchCounters(ClusterFile cluster) {
+    public static ClusterCounters fetchCounters(ClusterFile cluster) {
         var values = new HashMap<String, Long>();
         for (ClusterFile.NodeEntry node : cluster.getNodes()) {
             try (var client = ApiClient.forNode(cluster, node.name())) {
@@ -44,7 +44,7 @@ public record ClusterCounters(Map<String, Long> values) {
         }
     }
 
-    long getIncrease(String name, ClusterCounters earlier) {
+    public long getIncrease(String name, ClusterCounters earlier) {
         return getValue(name) - earlier.getValue(name);
     }
 
