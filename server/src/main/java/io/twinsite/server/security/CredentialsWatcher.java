@@ -1,7 +1,7 @@
 package io.twinsite.server.security;
 
 import io.twinsite.protocol.config.Credentials;
-import io.twinsite.server.node.ConfigReload;
+import io.twinsite.server.task.ConfigReload;
 import io.twinsite.server.task.PeriodicTask;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;

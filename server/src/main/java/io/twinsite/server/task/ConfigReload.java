@@ -1,4 +1,4 @@
-package io.twinsite.server.node;
+package io.twinsite.server.task;
 
 import io.twinsite.protocol.config.ConfigException;
 import java.util.Objects;
