@@ -27,6 +27,11 @@ public record AttributeEdit(Operation operation, String path, String json, boole
         return Attributes.isLocalName(AttributePath.parse(path).getFirst());
     }
 
+    /** Returns whether the edit changes a field inside its attribute. */
+    public boolean isFieldEdit() {
+        return AttributePath.parse(path).size() > 1;
+    }
+
     public static AttributeEdit ofUpsert(String path, String json) {
         return new AttributeEdit(Operation.UPSERT, path, json, true, false);
     }

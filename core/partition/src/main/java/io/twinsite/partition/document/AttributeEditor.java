@@ -13,8 +13,10 @@ import io.twinsite.partition.json.JsonPatch;
 import io.twinsite.partition.json.JsonPath;
 import io.twinsite.partition.json.PathException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies validated edits to a copy of one document's user and local attributes. */
@@ -22,7 +24,20 @@ final class AttributeEditor {
     private final long newCas;
     private final MutableAttributes userAttributes;
     private final MutableAttributes localAttributes;
+    private @Nullable Map<String, OpenPatch> openPatchesByName;
     private int editIndex;
+
+    /** The edits inside one attribute, which share one pass over its text. */
+    private static final class OpenPatch {
+        final JsonPatch patch;
+        final int editCount;
+        int appliedCount;
+
+        OpenPatch(JsonPatch patch, int editCount) {
+            this.patch = patch;
+            this.editCount = editCount;
+        }
+    }
 
     AttributeEditor(Attributes userAttributes, Attributes localAttributes, long newCas) {
         this.userAttributes = new MutableAttributes(userAttributes);
@@ -38,7 +53,7 @@ final class AttributeEditor {
         for (editIndex = 0; editIndex < edits.size(); editIndex++) {
             var edit = edits.get(editIndex);
             try {
-                applyEdit(edit);
+                applyEdit(edits, edit);
             } catch (PathException exception) {
                 throw createFailure(exception.getCode(), String.valueOf(exception.getMessage()), edit);
             }
@@ -53,12 +68,12 @@ final class AttributeEditor {
         return localAttributes.toAttributes();
     }
 
-    private void applyEdit(AttributeEdit edit) throws RequestException, PathException {
+    private void applyEdit(List<AttributeEdit> edits, AttributeEdit edit) throws RequestException, PathException {
         var names = AttributePath.parse(edit.path());
         String name = names.getFirst();
         var attributes = Attributes.isLocalName(name) ? localAttributes : userAttributes;
         if (names.size() > 1) {
-            attributes.setJson(name, editField(attributes.findJson(name), names, edit));
+            editField(edits, name, attributes);
             return;
         }
         if (edit.operation() != Operation.UPSERT) {
@@ -67,28 +82,57 @@ final class AttributeEditor {
         attributes.setJson(name, edit.operation() == Operation.REMOVE ? null : expandValue(edit));
     }
 
-    private String editField(@Nullable String attributeJson, List<String> names, AttributeEdit edit)
+    private void editField(List<AttributeEdit> edits, String name, MutableAttributes attributes)
             throws RequestException, PathException {
-        if (attributeJson == null && !edit.createParents()) {
-            throw createFailure(ErrorCode.PATH_NOT_FOUND, "a parent of the attribute path does not exist", edit);
+        if (openPatchesByName == null) {
+            openPatchesByName = new HashMap<>();
         }
+        OpenPatch open = openPatchesByName.get(name);
+        if (open == null) {
+            open = openPatch(edits.subList(editIndex, edits.size()), name, attributes.findJson(name));
+            openPatchesByName.put(name, open);
+        }
+        var _ = open.patch.applyEdit(open.appliedCount++);
+        if (open.appliedCount == open.editCount) {
+            openPatchesByName.remove(name);
+            attributes.setJson(name, new String(open.patch.toBytes(), StandardCharsets.UTF_8));
+        }
+    }
+
+    /** Collects the edits of the fields of {@code name}, up to the next edit of that whole attribute. */
+    private OpenPatch openPatch(List<AttributeEdit> remainingEdits, String name, @Nullable String attributeJson)
+            throws RequestException {
+        var first = remainingEdits.getFirst();
+        if (attributeJson == null && !first.createParents()) {
+            throw createFailure(ErrorCode.PATH_NOT_FOUND, "a parent of the attribute path does not exist", first);
+        }
+        List<BodyEdit> fieldEdits = remainingEdits.stream()
+                .filter(edit -> AttributePath.parse(edit.path()).getFirst().equals(name))
+                .takeWhile(AttributeEdit::isFieldEdit)
+                .map(this::toBodyEdit)
+                .toList();
+        var patch = new JsonPatch(
+                attributeJson == null ? null : attributeJson.getBytes(StandardCharsets.UTF_8),
+                fieldEdits,
+                AttributeEditor::parseFieldPath,
+                StreamReadConstraints.DEFAULT_MAX_DEPTH);
+        return new OpenPatch(patch, fieldEdits.size());
+    }
+
+    private BodyEdit toBodyEdit(AttributeEdit edit) {
         var operation = switch (edit.operation()) {
             case UPSERT -> BodyEdit.Operation.UPSERT;
             case INSERT -> BodyEdit.Operation.INSERT;
             case REPLACE -> BodyEdit.Operation.REPLACE;
             case REMOVE -> BodyEdit.Operation.REMOVE;
         };
-        var patch = new JsonPatch(
-                attributeJson == null ? null : attributeJson.getBytes(StandardCharsets.UTF_8),
-                List.of(new BodyEdit(
-                        operation,
-                        edit.path(),
-                        expandValue(edit).getBytes(StandardCharsets.UTF_8),
-                        edit.createParents())),
-                _ -> JsonPath.ofNames(names.subList(1, names.size())),
-                StreamReadConstraints.DEFAULT_MAX_DEPTH);
-        var _ = patch.applyEdit(0);
-        return new String(patch.toBytes(), StandardCharsets.UTF_8);
+        return new BodyEdit(
+                operation, edit.path(), expandValue(edit).getBytes(StandardCharsets.UTF_8), edit.createParents());
+    }
+
+    private static JsonPath parseFieldPath(String path) {
+        var names = AttributePath.parse(path);
+        return JsonPath.ofNames(names.subList(1, names.size()));
     }
 
     private void checkExistence(boolean exists, AttributeEdit edit) throws RequestException {

@@ -13,11 +13,14 @@ import java.util.Map;
 /**
  * Estimates what the local writes in one queue rewrite beyond their own bytes, so that the {@link DrainBudget} keeps them
  * within P4's deadline. Every write logs the local attributes again, an edit of a user attribute also the body, and a
- * patch parses the body too. Each part counts with the size that it can reach through the entries before the write.
+ * patch or an edit inside an attribute parses its text too. Each part counts with the size that it can reach through the entries before the write.
  */
 final class RewriteCosts {
     /** Parsing a byte takes at most about as long as writing it. */
     private static final int PATCH_COST_PER_BODY_BYTE = 2;
+
+    /** After the pass over a whole text, each edit parses the part around its path again. */
+    private static final int REPARSED_BYTES_PER_EDIT = 2048;
 
     /** The fixed cost of a write covers a smaller rewrite. */
     private static final int MIN_CHARGED_BYTES = 256;
@@ -69,6 +72,14 @@ final class RewriteCosts {
             int contentBytes = estimateMaxBodyBytes(transformer.estimateStoredBytes(write.key()), 0);
             boolean keepsBody = update instanceof Update.Edit edit && edit.body() == null;
             sizeBytes += keepsBody ? contentBytes : Math.min(contentBytes, Limits.MAX_ATTRIBUTE_BYTES);
+        }
+        long fieldEditCount = update.listAttributeEdits().stream()
+                .filter(AttributeEdit::isFieldEdit)
+                .count();
+        if (fieldEditCount > 0) {
+            long attributeBytes = Math.min(sizeBytes, Limits.MAX_ATTRIBUTE_BYTES);
+            sizeBytes += PATCH_COST_PER_BODY_BYTE
+                    * (attributeBytes + fieldEditCount * Math.min(attributeBytes, REPARSED_BYTES_PER_EDIT));
         }
         return sizeBytes < MIN_CHARGED_BYTES ? 0 : (int) sizeBytes;
     }

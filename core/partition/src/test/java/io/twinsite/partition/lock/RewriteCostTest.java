@@ -23,6 +23,7 @@ import io.twinsite.partition.testing.TestSite;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,44 @@ class RewriteCostTest {
         east.executeRequest(isAttributeQueued ? largeEdit : new Request.Lock(KEY, 30_000));
 
         assertThat(queueEdits("_seen", 10_000)).isCloseTo(countWritesWithinBudget(60_000), Offset.offset(20L));
+    }
+
+    @Test
+    void chargesEditInsideAttributeForItsParsing() {
+        storeLargeAttribute();
+        east.lockDocument(KEY);
+
+        assertThat(queueEdits("_scans.first", 3_000)).isLessThan(countWritesWithinBudget(3 * 60_000));
+    }
+
+    @Test
+    void parsesAttributeOnceForAllEditsOfRequest() {
+        storeLargeAttribute();
+        var edits = IntStream.range(0, 16)
+                .mapToObj(index -> AttributeEdit.ofUpsert("_scans." + index, "1"))
+                .toArray(AttributeEdit[]::new);
+        east.executeRequest(createEdit(KEY, edits));
+
+        long oneEditBytes = measureAllocatedBytes(createEdit(KEY, edits[0]));
+
+        assertThat(measureAllocatedBytes(createEdit(KEY, edits))).isLessThan(3 * oneEditBytes);
+    }
+
+    @Test
+    void appliesInterleavedEditsOfAttributesInOrder() {
+        east.putDocument(KEY, "{}");
+
+        east.executeRequest(createEdit(
+                KEY,
+                AttributeEdit.ofUpsert("_a.x", "1"),
+                AttributeEdit.ofUpsert("_b.x", "{\"y\":1}"),
+                AttributeEdit.ofUpsert("_a.y", "2"),
+                AttributeEdit.ofUpsert("_a", "{\"z\":3}"),
+                AttributeEdit.ofRemove("_b.x.y"),
+                AttributeEdit.ofUpsert("_a.w", "4")));
+
+        assertThat(east.getMetadata(KEY).localAttributes().toMap())
+                .isEqualTo(Map.of("_a", "{\"z\":3,\"w\":4}", "_b", "{\"x\":{}}"));
     }
 
     @Test
@@ -155,10 +194,19 @@ class RewriteCostTest {
 
     // Each read allocates a copy of the body.
     private void assertRareBodyReads(Request release) {
+        assertThat(measureAllocatedBytes(release)).isLessThan(200L * LARGE_BODY.length());
+    }
+
+    private void storeLargeAttribute() {
+        east.putDocument(KEY, "{}");
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scans.old", "\"" + "x".repeat(60_000) + "\"")));
+    }
+
+    private long measureAllocatedBytes(Request request) {
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        east.executeRequest(release);
-        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200L * LARGE_BODY.length());
+        east.executeRequest(request);
+        return threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
 
     /** Commits the records that release 0.2.0 wrote for an ended lock's attribute edits, and elects a leader on them. */
