@@ -38,7 +38,7 @@ final class WriteQueue {
     private final QueueWaiters waiters;
     private final RewriteCosts rewriteCosts;
 
-    /** The encoded entries from the head on. An entry never changes while it is queued. */
+    /** The encoded entries from the head on. No entry changes during a batch. */
     private final ArrayDeque<byte[]> readAheadValues = new ArrayDeque<>(0);
 
     /** The decoded head, once {@link #tryReadHead} has read it in this batch. */
@@ -46,6 +46,11 @@ final class WriteQueue {
 
     /** No entry at this position or later needs the document's content. */
     private long editEndPosition;
+
+    private @Nullable ElidableTail elidableTail;
+
+    /** The last entry without its body, and its size with it. */
+    private record ElidableTail(Mutation elided, int encodedBytes) {}
 
     /** A removed entry; {@code replyAddress} is null if no client waits for it. */
     record Head(
@@ -112,9 +117,29 @@ final class WriteQueue {
         return null;
     }
 
-    void addMutation(Mutation mutation) {
+    void addMutation(Mutation mutation, boolean isElidable) {
         var write = new DeferredWrite.Replicated(mutation);
-        appendWrite(write, DeferredWriteCodec.encodeValue(write), 0);
+        byte[] value = DeferredWriteCodec.encodeValue(write);
+        appendWrite(write, value, 0);
+        if (isElidable) {
+            elidableTail = new ElidableTail(mutation.withoutBody(Mutation.Kind.ELIDED), value.length);
+        }
+    }
+
+    /** Drops the last entry's body if the source keeps it, and {@code successor} wins whenever that entry does (rule 9). */
+    void elideTailIfReplacedBy(Mutation successor) {
+        var tail = elidableTail;
+        if (tail == null
+                || lockRecord.getQueueLength() == 0
+                || !(successor.kind() == Mutation.Kind.PUT || successor.kind() == Mutation.Kind.DELETE)
+                || !successor.version().isNewerThan(tail.elided().version())) {
+            return;
+        }
+        long oldDrainNanos = estimateDrainNanos();
+        byte[] value = DeferredWriteCodec.encodeValue(new DeferredWrite.Replicated(tail.elided()));
+        state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, lockRecord.tailPosition - 1), value);
+        lockRecord.queuedBytes += value.length - tail.encodedBytes();
+        resourceLimits.getDrainBudget().updateQueue(oldDrainNanos, estimateDrainNanos());
     }
 
     QueueWaiters getWaiters() {
@@ -166,6 +191,7 @@ final class WriteQueue {
     private void appendWrite(DeferredWrite write, byte[] value, int rewriteBytes) {
         long oldDrainNanos = estimateDrainNanos();
         long position = lockRecord.tailPosition++;
+        elidableTail = null;
         if (write.isDelete()) {
             lockRecord.deleteEndPosition = lockRecord.tailPosition;
         }
@@ -200,7 +226,7 @@ final class WriteQueue {
         byte[] endKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition + maxCount);
         var table = state.getCommitted().getTable(Table.QUEUES);
         for (var row : table.scanRecords(expectedKey, endKey, (int) maxCount, MAX_READ_AHEAD_BYTES)) {
-            if (!Arrays.equals(row.key(), expectedKey)) {
+            if (!Arrays.equals(row.key(), expectedKey) || state.isRecordPending(Table.QUEUES, expectedKey)) {
                 return;
             }
             readAheadValues.add(row.value());

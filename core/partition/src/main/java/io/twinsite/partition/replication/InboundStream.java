@@ -1,5 +1,6 @@
 package io.twinsite.partition.replication;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -195,10 +196,11 @@ public final class InboundStream {
     public void deferMutation(Mutation mutation) {
         if (!isReplayed(mutation)) {
             advanceCheckpoint(mutation);
-            if (mutation.kind() == Mutation.Kind.ELIDED) {
+            boolean isElidable = isElidableInQueue(mutation);
+            if (mutation.kind() == Mutation.Kind.ELIDED || isElidable) {
                 getMissingBodies().addDeferredWrite(mutation);
             }
-            locks.deferMutation(mutation);
+            locks.deferMutation(mutation, isElidable);
         }
     }
 
@@ -217,7 +219,7 @@ public final class InboundStream {
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
             dictionaries.receiveDictionary(mutation);
         } else if (mustDefer(mutation)) {
-            locks.deferMutation(mutation);
+            locks.deferMutation(mutation, /* isElidable= */ false);
         } else {
             resolver.resolveMutation(mutation);
         }
@@ -227,6 +229,14 @@ public final class InboundStream {
     private boolean mayStore(Mutation scanEntry) {
         var current = damageGuard.findResolvableMetadata(scanEntry.key());
         return current == null || resolver.isNewerScanEntry(scanEntry, current);
+    }
+
+    // A leader of an earlier release would never release the source's copy of a put.
+    private boolean isElidableInQueue(Mutation write) {
+        return MissingBodies.isElidableInQueue(write)
+                && state.getContext().getResourceLimits().getDrainBudget().isHalfUsed()
+                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)
+                && !merge.isMerging();
     }
 
     private boolean mustDefer(Mutation entry) {
