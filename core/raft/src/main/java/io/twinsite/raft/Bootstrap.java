@@ -63,9 +63,10 @@ final class Bootstrap {
             replica.setHistoryId(createHistoryId(replica.shard));
         }
         long wallSeconds = TimeUnit.MILLISECONDS.toSeconds(replica.shard.getWallMillis());
-        int residue = RecoveryEpochs.computeResidue(
-                replica.shard.nodeId, replica.getMemberships().getLatest().getMembers());
-        appendFirstEntry(replica, RecoveryEpochs.createFirstTerm(replica.getTerm(), wallSeconds, residue), membership);
+        appendFirstEntry(
+                replica,
+                RecoveryEpochs.createFirstTerm(replica.getTerm(), wallSeconds, replica.shard.nodeId),
+                membership);
     }
 
     private static long createHistoryId(RaftContext shard) {

@@ -1,6 +1,5 @@
 package io.twinsite.raft;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -8,8 +7,6 @@ import java.util.List;
  * changing its history ID. The branches have different terms, because of {@link RecoveryEpochs#createTermAfterRestart}.
  */
 final class ForkDetector {
-    private static final int MAX_TERM_START_COUNT = 16;
-
     private final Replica replica;
     private final GroupLog log;
 
@@ -19,24 +16,6 @@ final class ForkDetector {
     ForkDetector(Replica replica) {
         this.replica = replica;
         this.log = replica.log;
-    }
-
-    /** Returns the first known committed entry of each recent term, highest first. */
-    List<LogPosition> listTermStarts() {
-        var positions = new ArrayList<LogPosition>();
-        long firstIndex = Math.max(1, log.getBaseIndex());
-        for (long index = replica.getCommitIndex(); index >= firstIndex && positions.size() < MAX_TERM_START_COUNT; ) {
-            long term = log.getPosition(index).term();
-            index = log.findPossibleMatch(new LogPosition(term - 1, index));
-            positions.add(new LogPosition(term, index + 1));
-        }
-        for (LogPosition saved : replica.getSavedTermStarts()) {
-            if (!positions.isEmpty() && saved.index() < positions.getLast().index()) {
-                positions.removeIf(position -> position.term() == saved.term());
-                positions.add(saved);
-            }
-        }
-        return positions.stream().limit(MAX_TERM_START_COUNT).toList();
     }
 
     /** Returns whether the present term's leader, which sent {@code message}, is known to be on another branch. */
@@ -49,7 +28,7 @@ final class ForkDetector {
 
     /** Compares committed positions of one other log, highest first, with the local log. */
     void checkPositions(List<LogPosition> positions) {
-        if (positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()))) {
+        if (mayContradictPositions(positions)) {
             forkedTerm = Math.max(forkedTerm, positions.getFirst().term());
         }
     }
@@ -58,6 +37,11 @@ final class ForkDetector {
     boolean isTermOfLaterBranch(long term) {
         return term == forkedTerm
                 && term > log.getPosition(replica.getLastCommittedLogIndex()).term();
+    }
+
+    /** Returns whether another branch is known to have a term that follows every local committed entry. */
+    boolean hasLaterBranch() {
+        return isTermOfLaterBranch(forkedTerm);
     }
 
     void forgetFork() {
@@ -76,7 +60,18 @@ final class ForkDetector {
             return contradictsEntry(append.previous().term(), index);
         }
         return message instanceof Message.SnapshotOffer offer
-                && contradictsEntry(offer.position().term(), offer.position().index());
+                && (contradictsEntry(offer.position().term(), offer.position().index())
+                        || mayContradictPositions(offer.boundaries()));
+    }
+
+    /** Entries that precede a truncated list of {@link TermBoundaries} cannot be verified, and count as forked. */
+    private boolean mayContradictPositions(List<LogPosition> positions) {
+        long committedTerm = log.getPosition(replica.getLastCommittedLogIndex()).term();
+        boolean isUnverifiable = positions.size() >= TermBoundaries.MAX_POSITION_COUNT
+                && committedTerm > 0
+                && committedTerm < positions.getLast().term();
+        return isUnverifiable
+                || positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()));
     }
 
     // Terms never decrease along a log.

@@ -57,14 +57,20 @@ sealed interface Message {
             boolean isAuthoritative)
             implements Message {}
 
-    /** Precedes a {@link Report} from cluster version 3. See {@link ForkDetector#listTermStarts}. */
+    /** Precedes a {@link Report} from cluster version 3. See {@link TermBoundaries#listPositions}. */
     record TermStarts(List<LogPosition> positions) implements Message {}
 
     /** States that an entry appended after the receiver's boot was committed without the receiver. */
     record Admission(long barrierIndex) implements FromLeader {}
 
-    /** Offers a snapshot at {@code position}, which may be before {@code committed}. IDs increase within a term. */
-    record SnapshotOffer(long snapshotId, LogPosition position, MembershipRecord committed) implements FromLeader {}
+    /**
+     * Offers a snapshot at {@code position}, which may be before {@code committed}. IDs increase within a term.
+     *
+     * @param boundaries see {@link TermBoundaries#listBoundaries}
+     */
+    record SnapshotOffer(
+            long snapshotId, LogPosition position, MembershipRecord committed, List<LogPosition> boundaries)
+            implements FromLeader {}
 
     /** Carries one chunk. The last chunk has no data. */
     record SnapshotChunk(long snapshotId, long chunkIndex, boolean isLast, byte[] data) implements FromLeader {}

@@ -44,6 +44,7 @@ final class MessageCodec {
     private static final int SNAPSHOT_PROGRESS = 16;
     private static final int SNAPSHOT_ABORTED = 17;
     private static final int TERM_STARTS = 18;
+    private static final int SNAPSHOT_OFFER_WITH_BOUNDARIES = 19;
 
     /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
     private static final long REQUESTED_SNAPSHOT_ID = 0;
@@ -90,9 +91,14 @@ final class MessageCodec {
             }
             case Admission admission -> writeTypeAndCounter(writer, ADMISSION, admission.barrierIndex());
             case SnapshotOffer offer -> {
-                writeTypeAndCounter(writer, SNAPSHOT_OFFER, offer.snapshotId());
+                boolean hasBoundaries = !offer.boundaries().isEmpty();
+                writeTypeAndCounter(
+                        writer, hasBoundaries ? SNAPSHOT_OFFER_WITH_BOUNDARIES : SNAPSHOT_OFFER, offer.snapshotId());
                 offer.position().writeTo(writer);
                 offer.committed().writeTo(writer);
+                if (hasBoundaries) {
+                    LogPosition.writeList(writer, offer.boundaries());
+                }
             }
             case SnapshotChunk chunk -> {
                 writeTypeAndCounter(writer, SNAPSHOT_CHUNK, chunk.snapshotId());
@@ -139,9 +145,12 @@ final class MessageCodec {
                         reader.readBoolean(),
                         reader.readBoolean());
             case ADMISSION -> new Admission(reader.readCounter());
-            case SNAPSHOT_OFFER ->
+            case SNAPSHOT_OFFER, SNAPSHOT_OFFER_WITH_BOUNDARIES ->
                 new SnapshotOffer(
-                        reader.readCounter(), LogPosition.readFrom(reader), MembershipRecord.readFrom(reader));
+                        reader.readCounter(),
+                        LogPosition.readFrom(reader),
+                        MembershipRecord.readFrom(reader),
+                        type == SNAPSHOT_OFFER ? List.of() : LogPosition.readList(reader));
             case SNAPSHOT_CHUNK ->
                 new SnapshotChunk(reader.readCounter(), reader.readCounter(), reader.readBoolean(), reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);

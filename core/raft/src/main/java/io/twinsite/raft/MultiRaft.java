@@ -38,6 +38,7 @@ public final class MultiRaft {
     private final IntConsumer delayedEntryApplier = this::applyDelayedEntries;
 
     private boolean wasLeadershipEligible = true;
+    private long nextCommitSaveMillis;
 
     /** {@code random} supplies the boot nonce, so it must yield different values on each boot. */
     public MultiRaft(
@@ -151,6 +152,11 @@ public final class MultiRaft {
         if (wasLeadershipEligible != shard.isLeadershipEligible()) {
             wasLeadershipEligible = !wasLeadershipEligible;
             groups.forEach(RaftGroup::markDirty);
+        }
+        if (shard.getNowMillis() >= nextCommitSaveMillis) {
+            // All groups share one log batch.
+            nextCommitSaveMillis = shard.getNowMillis() + shard.settings.electionTimeoutMillis();
+            groups.forEach(group -> group.replica.saveCommitPosition());
         }
         for (int remaining = activeGroups.getSize(); remaining > 0; remaining--) {
             int groupId = activeGroups.removeFirst();

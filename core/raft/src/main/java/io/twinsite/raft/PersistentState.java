@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isClearPending whether a crash could still restore state machine contents that were discarded
  * @param memberships may list a pending entry that is not in the log, because the record is written first
  * @param damagedLogEnd see {@link Replica#getDamagedLogEnd}; an optional suffix, which releases before 0.2.0 ignore
- * @param termStarts {@link ForkDetector#listTermStarts} at the last compaction; empty before cluster version 3
+ * @param termStarts {@link TermBoundaries#listBoundaries} at the last compaction or snapshot; empty before cluster version 3
  */
 record PersistentState(
         long historyId,

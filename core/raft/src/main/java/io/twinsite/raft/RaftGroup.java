@@ -308,7 +308,7 @@ final class RaftGroup implements ReplicatedLog {
             return;
         }
         if (shard.host.isVersion3Active()) {
-            replica.saveTermStarts(recovery.forks.listTermStarts());
+            replica.saveTermStarts(TermBoundaries.listBoundaries(replica));
         }
         // Without a leader to replace the state, the unapplied entries may be the last copy.
         if (replica.isDamaged() && isForced && leader == null && follower.getLeaderId() != 0) {
@@ -448,7 +448,10 @@ final class RaftGroup implements ReplicatedLog {
         boolean mayDeclareRemoval = follower.getLeaderId() == 0 || follower.getLeaderId() == sender.nodeId;
         boolean isExcluded =
                 report.memberships().isKnown() && !report.memberships().hasMember(shard.nodeId);
-        if (mayDeclareRemoval && isExcluded && !isMember()) {
+        boolean isRemoval = mayDeclareRemoval && isExcluded && !isMember();
+        if (isRemoval && recovery.forks.hasLaterBranch()) {
+            resetReplica(() -> {});
+        } else if (isRemoval) {
             forgetLeader(0);
             discardData();
         } else if (follower.getLeaderId() == 0) {

@@ -99,7 +99,7 @@ final class Recovery {
         MembershipHistory memberships = replica.getMemberships().withCommitted(replica.getCommittedRecord());
         LogPosition unmatchedEnd = findUnmatchedLogEnd();
         if (shard.host.isVersion3Active() && replica.getCommitIndex() > 0) {
-            replica.sendWhenDurable(peer, new Message.TermStarts(forks.listTermStarts()));
+            replica.sendWhenDurable(peer, new Message.TermStarts(TermBoundaries.listPositions(replica)));
         }
         replica.sendWhenDurable(
                 peer,

@@ -54,7 +54,7 @@ final class Replica {
         this.stateMachine = stateMachine;
         byte[] stateRecord = shard.logStore.getState(groupId);
         PersistentState state = stateRecord == null ? PersistentState.INITIAL : PersistentState.decode(stateRecord);
-        shard.logStore.restoreEntries(groupId, findAppliedLogIndex(state));
+        shard.logStore.restoreEntries(groupId, Math.max(findAppliedLogIndex(state), findCommittedLogIndex(state)));
         this.log = new GroupLog(groupId, shard);
         this.historyId = state.historyId();
         this.bootstrapTerm = state.bootstrapTerm();
@@ -369,6 +369,16 @@ final class Replica {
         }
     }
 
+    /**
+     * Stores the commit position. After a restart it distinguishes the entries that the engine has not flushed from
+     * uncommitted ones, both for the {@link ForkDetector} and beside a gap in the log.
+     */
+    void saveCommitPosition() {
+        if (commitIndex > memberships.committed().position().index()) {
+            setMemberships(memberships.withCommitted(getCommittedRecord()));
+        }
+    }
+
     boolean hasApplicableEntries() {
         return canApplyThrough(log.getDurableIndex());
     }
@@ -514,6 +524,14 @@ final class Replica {
         return state.memberships().pending().stream()
                 .mapToLong(record -> record.position().index() - 1)
                 .reduce(index, Math::min);
+    }
+
+    /** Returns an index through which {@code state} proves the stored log committed. */
+    private long findCommittedLogIndex(PersistentState state) {
+        LogPosition committed = state.memberships().committed().position();
+        LogPosition last = shard.logStore.getLastKnownPosition(groupId);
+        // Two logs with an entry of one term are equal up to the earlier of those entries.
+        return committed.term() == last.term() ? Math.min(committed.index(), last.index()) : 0;
     }
 
     private void completeInterruptedWrites(PersistentState state) {

@@ -110,7 +110,7 @@ final class SnapshotReceiver {
             current.receivedChunkCount++;
             lastProgressMillis = shard.getNowMillis();
             if (chunk.isLast()) {
-                finishImport(target, current.offer.position());
+                finishImport(target, current.offer);
             } else {
                 target.writeChunk(chunk.data());
             }
@@ -144,18 +144,21 @@ final class SnapshotReceiver {
         }
     }
 
-    private void finishImport(SnapshotImport target, LogPosition position) {
+    private void finishImport(SnapshotImport target, SnapshotOffer offer) {
         transfer = null;
         isFinishing = true;
         // Releasing the slot now lets many imports share one flush of the engine.
         shard.snapshotImports.release(1);
-        target.finish(isInstalled -> endImport(isInstalled, position));
+        target.finish(isInstalled -> endImport(isInstalled, offer));
     }
 
-    private void endImport(boolean isInstalled, @Nullable LogPosition position) {
+    private void endImport(boolean isInstalled, @Nullable SnapshotOffer offer) {
         isFinishing = false;
         if (isInstalled) {
-            replica.completeImport(position);
+            replica.completeImport(offer == null ? null : offer.position());
+            if (offer != null && !offer.boundaries().isEmpty()) {
+                replica.saveTermStarts(offer.boundaries());
+            }
         } else {
             replica.abandonImport();
         }

@@ -29,8 +29,11 @@ final class SnapshotSender {
         this.snapshotIndex = replica.stateMachine.getAppliedIndex();
         this.source = replica.stateMachine.exportSnapshot();
         shard.snapshotExports.acquire(1);
-        sendMessage(
-                new SnapshotOffer(snapshotId, replica.log.getPosition(snapshotIndex), replica.getCommittedRecord()));
+        sendMessage(new SnapshotOffer(
+                snapshotId,
+                replica.log.getPosition(snapshotIndex),
+                replica.getCommittedRecord(),
+                TermBoundaries.listBoundaries(replica)));
     }
 
     /**

@@ -12,6 +12,7 @@ final class EventLoop implements NodeClock {
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequence));
+    long wallOffsetSeconds;
     private long nowMillis;
     private long eventCount;
 
@@ -39,7 +40,7 @@ final class EventLoop implements NodeClock {
 
     @Override
     public long getWallNanos() {
-        return WALL_ORIGIN_NANOS + getMonotonicNanos();
+        return WALL_ORIGIN_NANOS + wallOffsetSeconds * 1_000_000_000 + getMonotonicNanos();
     }
 
     @Override

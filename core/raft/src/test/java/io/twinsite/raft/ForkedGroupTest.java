@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Covers groups that several old disks have forked, so that two branches have one history ID. */
 class ForkedGroupTest {
@@ -119,13 +120,13 @@ class ForkedGroupTest {
         assertThat(cluster.getValues(2, GROUP)).contains(value);
     }
 
-    @Test
-    @ExpectedFailure(messagePattern = "salvaged replicas")
-    void salvagesReplacedReplicasAfterManyTermsOfOtherBranch() {
+    @ParameterizedTest
+    @ValueSource(ints = {20, 40})
+    void salvagesReplacedReplicasAfterManyTermsOfOtherBranch(int restartCount) {
         startObsoleteGroup();
         cluster.invariants.clearHistory();
         commitAndFlush(100);
-        for (int count = 0; count < 20; count++) {
+        for (int count = 0; count < restartCount; count++) {
             restartNodes(initialNodes, copyInitialDisks());
             commitAndFlush(1);
         }
@@ -150,6 +151,107 @@ class ForkedGroupTest {
                         .membership()
                         .voters())
                 .containsExactly(1, 4, 5);
+    }
+
+    @Test
+    void salvagesForkedEntriesThatEngineHasNotFlushed() {
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        cluster.commitValues(GROUP, 10);
+        cluster.loop.advanceTime(1_000);
+        Disk abandonedDisk = cluster.getNode(3).copyDisk();
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(20);
+        cluster.getNode(3).isOnAbandonedBranch = true;
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void salvagesForkThatPrecedesSnapshotsOfOtherBranch() {
+        Disk abandonedDisk = abandonBranch();
+        for (SimulatedNode node : initialNodes) {
+            commitAndFlush(20);
+            initialNodes.forEach(member -> member.compactLogs(true));
+            restartNodes(List.of(node), List.of(Disk.createEmpty()));
+        }
+        commitAndFlush(1);
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-86_400, 86_400})
+    void salvagesForkAfterElectionOnWrongClock(int clockErrorSeconds) {
+        cluster.loop.wallOffsetSeconds = clockErrorSeconds;
+        restartNodes(initialNodes, copyInitialDisks());
+        commitAndFlush(1);
+        cluster.loop.wallOffsetSeconds = 0;
+        Disk abandonedDisk = abandonBranch();
+        commitAndFlush(20);
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void salvagesForkIfClocksAtRestoreAreBehind() {
+        cluster.loop.wallOffsetSeconds = 86_400;
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        Disk abandonedDisk = extendAbandonedBranch();
+        cluster.loop.wallOffsetSeconds = 0;
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(20);
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void salvagesNoReplicaThatHasMissedManyTerms() {
+        commitAndFlush(1);
+        Disk oldDisk = cluster.getNode(3).copyDisk();
+        for (int count = 0; count < 20; count++) {
+            restartNodes(initialNodes, copyInitialDisks());
+            commitAndFlush(1);
+            initialNodes.forEach(node -> node.compactLogs(true));
+        }
+
+        returnAbandonedDisk(oldDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
+    /** Restores the group from a copy, and returns a disk of the branch that this abandons. */
+    private Disk abandonBranch() {
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        Disk abandonedDisk = extendAbandonedBranch();
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        return abandonedDisk;
+    }
+
+    private Disk extendAbandonedBranch() {
+        restartNodes(initialNodes, copyInitialDisks());
+        commitAndFlush(10);
+        return cluster.getNode(3).copyDisk();
+    }
+
+    private void returnAbandonedDisk(Disk disk) {
+        List<Long> expectedValues = List.copyOf(cluster.getValues(2, GROUP));
+        restartNodes(List.of(cluster.getNode(3)), List.of(disk));
+        commitAndFlush(1);
+        assertThat(cluster.getValues(3, GROUP)).containsSequence(expectedValues);
     }
 
     private void startObsoleteGroup() {

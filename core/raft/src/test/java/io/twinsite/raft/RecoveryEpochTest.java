@@ -2,9 +2,12 @@ package io.twinsite.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.testing.ExpectedFailure;
+import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryEpochTest {
     private static final int GROUP = 0;
@@ -16,7 +19,6 @@ class RecoveryEpochTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "recovery epoch")
     void givesReplacementWithCongruentNodeNumberDistinctEpoch() {
         assertDistinctEpochs(19);
     }
@@ -29,9 +31,44 @@ class RecoveryEpochTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "term of the later restart")
     void restartsAfterElectionWithClockAheadGetDistinctTerms() {
         assertLaterRestartHasHigherTerm(RecoveryEpochs.createTermAfterRestart(1, WALL_SECONDS + 86_400));
+    }
+
+    @Test
+    void givesEveryNodeNumberItsOwnEpochs() {
+        var nodeIdsByEpoch = new HashMap<Long, Integer>();
+        for (long wallSeconds = WALL_SECONDS; wallSeconds < WALL_SECONDS + 500; wallSeconds++) {
+            for (int nodeId = 1; nodeId <= 999; nodeId++) {
+                long epoch = RecoveryEpochs.getEpoch(RecoveryEpochs.createFirstTerm(1, wallSeconds, nodeId));
+                assertThat(nodeIdsByEpoch.put(epoch, nodeId)).isIn(null, nodeId);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64, 16", "999, 240"})
+    void ordersRecoveriesByWallTime(int maxNodeId, int intervalSeconds) {
+        long highestTerm = IntStream.rangeClosed(1, maxNodeId)
+                .mapToLong(nodeId -> RecoveryEpochs.createFirstTerm(1, WALL_SECONDS, nodeId))
+                .max()
+                .orElseThrow();
+
+        assertThat(IntStream.rangeClosed(1, maxNodeId))
+                .allMatch(nodeId ->
+                        RecoveryEpochs.createFirstTerm(1, WALL_SECONDS + intervalSeconds, nodeId) > highestTerm);
+    }
+
+    @Test
+    void restartsOnOneClockAddOneOffset() {
+        long term = RecoveryEpochs.createTermAfterRestart(1, WALL_SECONDS + 100);
+        long initialTerm = term;
+
+        for (int count = 0; count < 1_000; count++) {
+            term = RecoveryEpochs.createTermAfterRestart(term, WALL_SECONDS + 3L * count) + 1;
+        }
+
+        assertThat(term - initialTerm).isLessThan(70_000);
     }
 
     private static void assertLaterRestartHasHigherTerm(long copiedTerm) {

@@ -28,6 +28,10 @@ final class SimulatedNode implements RaftHost {
     int minFlushMillis;
     boolean isStagingImports = true;
     boolean isDiskFull;
+
+    /** Exempts the replay of a forked log from the invariants, until its salvage starts. */
+    boolean isOnAbandonedBranch;
+
     private final SimulatedCluster cluster;
     private Disk disk = Disk.createEmpty();
     private int crashCount;
@@ -176,6 +180,7 @@ final class SimulatedNode implements RaftHost {
     @Override
     public Salvage startSalvage(int groupId) {
         cluster.countEvent("salvage started");
+        isOnAbandonedBranch = false;
         return new Salvage() {
             @Override
             public boolean prepareForEntry() {

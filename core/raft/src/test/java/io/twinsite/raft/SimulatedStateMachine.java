@@ -132,7 +132,9 @@ final class SimulatedStateMachine implements StateMachine {
         requireContract(
                 index > log.getRecoveredIndex() || values.getLast() < firstValueAfterStart,
                 "a recovered entry is older than the process");
-        cluster.invariants.checkStateMachineSafety(groupId, log.getRecoveryEpoch(), values, values.size() - 1);
+        if (!node.isOnAbandonedBranch) {
+            cluster.invariants.checkStateMachineSafety(groupId, log.getRecoveryEpoch(), values, values.size() - 1);
+        }
     }
 
     @Override

@@ -12,7 +12,6 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.memory.MemoryDisk;
-import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -36,7 +35,7 @@ class DamagedLogTest {
 
     @Test
     void electsLeaderIfEngineHasAppliedLostEntries() throws IOException {
-        Response.Written lastWrite = restartWithLostTermStart(/* isFlushStalled= */ false);
+        Response.Written lastWrite = restartWithLostTermStart(/* isFlushStalled= */ false, WRITE_COUNT);
 
         var found = (Response.Found) scenario.getDocument(EAST, 0);
 
@@ -46,7 +45,7 @@ class DamagedLogTest {
 
     @Test
     void blocksIfNothingProvesLostEntriesCommitted() throws IOException {
-        restartWithLostTermStart(/* isFlushStalled= */ true);
+        restartWithLostTermStart(/* isFlushStalled= */ true, /* committedWriteCount= */ 0);
 
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
@@ -58,9 +57,8 @@ class DamagedLogTest {
 
     /** The two intact replicas have applied the lost entries, and hold every acknowledged write. */
     @Test
-    @ExpectedFailure(messagePattern = "leader beside blocked causes .*DATA_DAMAGED")
     void electsLeaderIfOtherReplicasHaveAppliedLostEntries() throws IOException {
-        restartWithLostTermStart(/* isFlushStalled= */ true);
+        Response.Written lastWrite = restartWithLostTermStart(/* isFlushStalled= */ true, WRITE_COUNT);
 
         cluster.getScheduler().runFor(Duration.ofSeconds(60));
 
@@ -70,10 +68,17 @@ class DamagedLogTest {
         assertThat(cluster.findLeader(group))
                 .as("leader beside blocked causes %s", blockedCauses)
                 .isPresent();
+        assertThat(((Response.Found) scenario.getDocument(EAST, 0))
+                        .document()
+                        .metadata()
+                        .cas())
+                .isGreaterThanOrEqualTo(lastWrite.cas());
+        scenario.waitUntilQuiescent();
     }
 
-    /** Returns the last acknowledged write. One more write is only in the damaged log. */
-    private Response.Written restartWithLostTermStart(boolean isFlushStalled) throws IOException {
+    /** Returns the last acknowledged write, if any. At least one more write is only in the damaged log. */
+    private Response.Written restartWithLostTermStart(boolean isFlushStalled, int committedWriteCount)
+            throws IOException {
         Runnable healLink = scenario.cutLink();
         Replica formerLeader = cluster.findLeader(group).orElseThrow();
         Replica leader = cluster.listReplicas(group).stream()
@@ -88,16 +93,26 @@ class DamagedLogTest {
                 .toList();
         otherNodes.forEach(node -> node.getProcess().deliverToAllShards(shard -> shard.setDrained(true)));
         scenario.waitUntil(() -> leader.partition().isLeader());
+        if (committedWriteCount == 0) {
+            otherNodes.forEach(SimulatedNode::killProcess);
+            cluster.getScheduler().runFor(Duration.ofMillis(20));
+        }
         var termStartBlocks = readBlocks(walDisk);
         termStartBlocks.keySet().removeAll(earlierBlocks.keySet());
 
         Response lastWrite = null;
-        for (int count = 0; count < WRITE_COUNT; count++) {
+        for (int count = 0; count < committedWriteCount; count++) {
             lastWrite = scenario.putDocument(EAST, 0);
         }
-        cluster.getScheduler().runFor(Duration.ofSeconds(1));
-        otherNodes.forEach(SimulatedNode::killProcess);
-        leader.process().deliverInput(group.partition(), shard -> shard.submitRequest(scenario.createPut(0), _ -> {}));
+        if (committedWriteCount > 0) {
+            cluster.getScheduler().runFor(Duration.ofSeconds(1));
+            otherNodes.forEach(SimulatedNode::killProcess);
+        }
+        for (int count = committedWriteCount; count <= WRITE_COUNT; count++) {
+            leader.process()
+                    .deliverInput(group.partition(), shard -> shard.submitRequest(scenario.createPut(0), _ -> {}));
+            cluster.getScheduler().runFor(Duration.ofMillis(5));
+        }
         cluster.getScheduler().runFor(Duration.ofMillis(50));
         leader.node().killProcess();
         for (BlockLocation block : termStartBlocks.values()) {
