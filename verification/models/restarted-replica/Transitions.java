@@ -55,6 +55,7 @@ final class Transitions {
                 addReport(senderId, new Node(), receiverId);
             }
         }
+        addEntryCopy(senderId, sender, receiverId, receiver);
         if (sender.term < receiver.term) {
             return;
         }
@@ -68,6 +69,20 @@ final class Transitions {
                 addCommitNotice(senderId, sender, receiverId, receiver);
                 addAdmission(senderId, sender, receiverId, receiver);
             }
+        }
+    }
+
+    /** A voter whose log is below its floor extends it from that of a replica that cannot lead. */
+    private void addEntryCopy(int senderId, Node sender, int receiverId, Node receiver) {
+        int extendedLog = Log.getPrefix(sender.log, Log.getLength(receiver.log) + 1);
+        if (receiver.role == Node.Role.FOLLOWER
+                && sender.term == receiver.term
+                && !sender.isElectable(senderId, mutant)
+                && !receiver.acceptsLog(receiver.log)
+                && extendedLog != receiver.log
+                && Log.startsWith(extendedLog, receiver.log)
+                && Log.hasNode(Log.getVoters(extendedLog), receiverId)) {
+            addTransition("%s sends a copy of an entry to %s", senderId, receiverId).editNode(receiverId).log = extendedLog;
         }
     }
 

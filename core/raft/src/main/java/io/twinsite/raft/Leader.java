@@ -45,7 +45,7 @@ final class Leader {
         replica.advanceCommitIndex(Math.max(
                 replica.getAppliedIndex(),
                 replica.getCommittedRecord().position().index()));
-        this.termStartIndex = appendEntry(LogEntry.BARRIER, Replica.NO_PAYLOAD);
+        this.termStartIndex = appendBarrier();
         followers.updateMembers(removedPeers::add);
     }
 
@@ -114,7 +114,7 @@ final class Leader {
                 replica.stateMachine.onFollowerRecovered();
             }
             if (follower.needsBarrier()) {
-                follower.setBarrierIndex(appendEntry(LogEntry.BARRIER, Replica.NO_PAYLOAD));
+                follower.setBarrierIndex(appendAdmissionBarrier(sender));
             }
         }
     }
@@ -209,6 +209,19 @@ final class Leader {
      */
     private long getMaxApplicableIndex() {
         return isAcquired && shard.cacheBytes.isAvailable() ? log.getLastIndex() : log.getDurableIndex();
+    }
+
+    private long appendAdmissionBarrier(Peer peer) {
+        if (shard.host.isVersion3Active()) {
+            var barrier = new LogPosition(replica.getTerm(), log.getLastIndex() + 1);
+            var process = new AdmittedProcesses.Admitted(peer.nodeId, peer.getBootNonce(replica.groupId), barrier);
+            replica.mergeAdmittedProcesses(new AdmittedProcesses(List.of(process)));
+        }
+        return appendBarrier();
+    }
+
+    private long appendBarrier() {
+        return appendEntry(LogEntry.BARRIER, replica.getAdmittedProcesses().encodeBarrier());
     }
 
     private void acquireLeadership() {

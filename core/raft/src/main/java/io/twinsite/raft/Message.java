@@ -3,7 +3,15 @@ package io.twinsite.raft;
 import java.util.List;
 
 /** A message between two replicas of a group. {@link Envelope} adds the group and the sender's history ID and term. */
-sealed interface Message {
+sealed interface Message
+        permits AdmittedProcesses,
+                Message.Request,
+                Message.ToLeader,
+                Message.NotLeader,
+                Message.VoteGranted,
+                Message.Report,
+                Message.TermStarts,
+                Message.EntryCopy {
     /** A message that opens the receiver's replica if needed, and that is answered if its term is stale. */
     sealed interface Request extends Message {}
 
@@ -59,6 +67,11 @@ sealed interface Message {
 
     /** Precedes a {@link Report} from cluster version 3. See {@link TermBoundaries#listPositions}. */
     record TermStarts(List<LogPosition> positions) implements Message {}
+
+    /** Asks for the entry after {@code last}, from cluster version 3. See {@link LearnerEntries}. */
+    record EntryRequest(LogPosition last) implements Request {}
+
+    record EntryCopy(LogPosition previous, LogEntry entry) implements Message {}
 
     /** States that an entry appended after the receiver's boot was committed without the receiver. */
     record Admission(long barrierIndex) implements FromLeader {}

@@ -45,6 +45,9 @@ final class MessageCodec {
     private static final int SNAPSHOT_ABORTED = 17;
     private static final int TERM_STARTS = 18;
     private static final int SNAPSHOT_OFFER_WITH_BOUNDARIES = 19;
+    private static final int ENTRY_REQUEST = 20;
+    private static final int ENTRY_COPY = 21;
+    private static final int ADMITTED_PROCESSES = 22;
 
     /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
     private static final long REQUESTED_SNAPSHOT_ID = 0;
@@ -118,6 +121,19 @@ final class MessageCodec {
                 writer.writeByte(TERM_STARTS);
                 LogPosition.writeList(writer, positions);
             }
+            case Message.EntryRequest(LogPosition last) -> {
+                writer.writeByte(ENTRY_REQUEST);
+                last.writeTo(writer);
+            }
+            case Message.EntryCopy(LogPosition previous, LogEntry entry) -> {
+                writer.writeByte(ENTRY_COPY);
+                previous.writeTo(writer);
+                writeEntry(writer, entry);
+            }
+            case AdmittedProcesses processes -> {
+                writer.writeByte(ADMITTED_PROCESSES);
+                processes.writeTo(writer);
+            }
             case SnapshotAborted aborted -> writeTypeAndCounter(writer, SNAPSHOT_ABORTED, aborted.snapshotId());
         }
     }
@@ -155,6 +171,12 @@ final class MessageCodec {
                 new SnapshotChunk(reader.readCounter(), reader.readCounter(), reader.readBoolean(), reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
             case TERM_STARTS -> new Message.TermStarts(LogPosition.readList(reader));
+            case ENTRY_REQUEST -> new Message.EntryRequest(LogPosition.readFrom(reader));
+            case ENTRY_COPY -> {
+                LogPosition previous = LogPosition.readFrom(reader);
+                yield new Message.EntryCopy(previous, readEntry(reader, previous.term(), term));
+            }
+            case ADMITTED_PROCESSES -> AdmittedProcesses.readFrom(reader);
             case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);
         };
@@ -186,11 +208,14 @@ final class MessageCodec {
         append.previous().writeTo(writer);
         writer.writeVarLong(append.entries().size());
         for (int index = 0; index < append.entries().size(); index++) {
-            LogEntry entry = append.entries().get(index);
-            writer.writeVarLong(entry.term());
-            writer.writeByte(entry.type());
-            writer.writeBytes(entry.payload());
+            writeEntry(writer, append.entries().get(index));
         }
+    }
+
+    private static void writeEntry(ByteWriter writer, LogEntry entry) {
+        writer.writeVarLong(entry.term());
+        writer.writeByte(entry.type());
+        writer.writeBytes(entry.payload());
     }
 
     private static Append readAppend(ByteReader reader, long term) {
@@ -221,7 +246,10 @@ final class MessageCodec {
                     "entry term must be in [%d, %d]: term=%d".formatted(minTerm, maxTerm, entry.term()));
         }
         switch (entry.type()) {
-            case LogEntry.COMMAND, LogEntry.BARRIER -> {}
+            case LogEntry.COMMAND -> {}
+            case LogEntry.BARRIER -> {
+                var _ = AdmittedProcesses.decodeBarrier(entry.payload());
+            }
             case LogEntry.MEMBERSHIP -> {
                 if (Membership.decode(entry.payload()).voters().isEmpty()) {
                     throw new MalformedDataException("membership entry has no voters: term=" + entry.term());

@@ -87,6 +87,11 @@ final class Peer {
         return combinedNonce;
     }
 
+    /** Returns the nonce of the peer's shard that holds {@code groupId}. */
+    long getBootNonce(int groupId) {
+        return allLinks.get(groupId % shardCount).getBootNonce();
+    }
+
     /** Returns whether the peer has been reachable for the settle time, and if it has just booted, needed no catch-up. */
     boolean hasSettled() {
         return isReachable && shard.getNowMillis() - steadySinceMillis >= shard.settings.getSettleTimeMillis();

@@ -24,19 +24,21 @@ record PersistentState(
         boolean isClearPending,
         MembershipHistory memberships,
         @Nullable LogPosition damagedLogEnd,
-        List<LogPosition> termStarts) {
-    static final PersistentState INITIAL =
-            new PersistentState(Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN, null, List.of());
+        List<LogPosition> termStarts,
+        AdmittedProcesses admittedProcesses) {
+    static final PersistentState INITIAL = new PersistentState(
+            Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN, null, List.of(), AdmittedProcesses.NONE);
     private static final int FORMAT_VERSION = 2;
     private static final int FORMAT_VERSION_WITH_TERM_STARTS = 3;
 
     byte[] encode() {
         var writer = new ByteWriter();
-        if (termStarts.isEmpty()) {
+        if (termStarts.isEmpty() && admittedProcesses.isEmpty()) {
             writer.writeByte(FORMAT_VERSION);
         } else {
             writer.writeByte(FORMAT_VERSION_WITH_TERM_STARTS);
             LogPosition.writeList(writer, termStarts);
+            admittedProcesses.writeTo(writer);
         }
         writer.writeLong(historyId);
         writer.writeVarLong(term);
@@ -58,6 +60,7 @@ record PersistentState(
                     .formatted(version, FORMAT_VERSION_WITH_TERM_STARTS));
         }
         List<LogPosition> termStarts = version == FORMAT_VERSION ? List.of() : LogPosition.readList(reader);
+        var admittedProcesses = version == FORMAT_VERSION ? AdmittedProcesses.NONE : AdmittedProcesses.readFrom(reader);
         return new PersistentState(
                 reader.readLong(),
                 reader.readCounter(),
@@ -66,6 +69,7 @@ record PersistentState(
                 reader.readBoolean(),
                 MembershipHistory.readFrom(reader),
                 reader.hasRemaining() ? LogPosition.readFrom(reader) : null,
-                termStarts);
+                termStarts,
+                admittedProcesses);
     }
 }

@@ -20,6 +20,7 @@ final class RaftGroup implements ReplicatedLog {
     final Election election;
     private final RaftContext shard;
     private final LocalRebuild localRebuild;
+    private final LearnerEntries learnerEntries;
     private final SalvageRunner salvage;
     private final LossAcceptanceRunner lossAcceptance;
     private final Runnable progressListener = this::onLogProgress;
@@ -46,6 +47,7 @@ final class RaftGroup implements ReplicatedLog {
         this.follower = new Follower(replica, recovery);
         this.localRebuild = new LocalRebuild(replica, follower.snapshots);
         this.election = new Election(replica, recovery, this::becomeLeader);
+        this.learnerEntries = new LearnerEntries(replica, election, recovery);
         this.salvage = new SalvageRunner(replica);
         this.lossAcceptance = new LossAcceptanceRunner(replica);
         follower.snapshots.resumeImport();
@@ -230,10 +232,15 @@ final class RaftGroup implements ReplicatedLog {
             return;
         }
         boolean isValidInAnyTerm = message instanceof ReportRequest
-                || ((message instanceof Report || message instanceof Message.TermStarts)
+                || ((message instanceof Report
+                                || message instanceof Message.TermStarts
+                                || message instanceof AdmittedProcesses)
                         && RecoveryEpochs.isSameEpoch(term, replica.getTerm()));
         if (term == replica.getTerm() || isValidInAnyTerm) {
             dispatchMessage(sender, message);
+            if (leader == null) {
+                recovery.restartIfSuperseded();
+            }
             if (!salvage.isRunning()) {
                 onLogProgress();
             }
@@ -379,6 +386,13 @@ final class RaftGroup implements ReplicatedLog {
             case ReportRequest() -> onReportRequest(sender);
             case Report report -> onReport(sender, report);
             case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkPositions(positions);
+            case AdmittedProcesses processes -> replica.mergeAdmittedProcesses(processes);
+            case Message.EntryRequest request -> learnerEntries.onRequest(sender, request);
+            case Message.EntryCopy copy -> {
+                if (getLeaderId() == 0) {
+                    learnerEntries.onCopy(sender, copy);
+                }
+            }
         }
     }
 
@@ -456,6 +470,7 @@ final class RaftGroup implements ReplicatedLog {
             discardData();
         } else if (follower.getLeaderId() == 0) {
             discardSupersededPromotion(sender.nodeId, report);
+            learnerEntries.onReport(sender, report);
         }
     }
 

@@ -34,6 +34,9 @@ final class Recovery {
     /** No entry after this position can have been committed with an acknowledgement that this replica has forgotten. */
     private LogPosition logFloor = LogPosition.ZERO;
 
+    /** The last recovery covers these admissions, or {@link #restartIfSuperseded} has checked them. */
+    private AdmittedProcesses checkedProcesses = AdmittedProcesses.NONE;
+
     Recovery(Replica replica, BooleanSupplier isAuthoritative) {
         this.replica = replica;
         this.shard = replica.shard;
@@ -61,6 +64,26 @@ final class Recovery {
     /** Restarts recovery as an empty replica. Call it before discarding the data. */
     void markDiskUnverified() {
         replica.setInitialized(false);
+        replica.setAdmittedProcesses(AdmittedProcesses.NONE);
+        restartRecovery();
+    }
+
+    /** Recovers again, as after a boot, if a leader has since admitted another process under this node's ID. */
+    void restartIfSuperseded() {
+        AdmittedProcesses processes = replica.getAdmittedProcesses();
+        if (isRecovering || processes.equals(checkedProcesses)) {
+            return;
+        }
+        var admitted = processes.findProcess(shard.nodeId);
+        if (admitted != null
+                && admitted.bootNonce() != shard.bootNonce
+                && !admitted.equals(checkedProcesses.findProcess(shard.nodeId))) {
+            restartRecovery();
+        }
+        checkedProcesses = processes;
+    }
+
+    private void restartRecovery() {
         isRecovering = true;
         reports.clearReports();
         expediteRequests();
@@ -211,6 +234,7 @@ final class Recovery {
     private void endRecovery(LogPosition floor) {
         replica.setInitialized(true);
         isRecovering = false;
+        checkedProcesses = replica.getAdmittedProcesses();
         termFloor = replica.getTerm();
         logFloor = floor;
     }

@@ -47,6 +47,7 @@ final class Replica {
     private boolean areLostMembershipsKnown;
     private @Nullable LogPosition damagedLogEnd;
     private List<LogPosition> savedTermStarts;
+    private AdmittedProcesses admittedProcesses;
 
     Replica(int groupId, RaftContext shard, StateMachine stateMachine) {
         this.groupId = groupId;
@@ -65,6 +66,7 @@ final class Replica {
         this.appliedIndex = stateMachine.getAppliedIndex();
         this.damagedLogEnd = state.damagedLogEnd();
         this.savedTermStarts = state.termStarts();
+        this.admittedProcesses = state.admittedProcesses();
         if (shard.logStore.isLogEndUncertain(groupId)) {
             damagedLogEnd = isInitialized ? shard.logStore.getLastKnownPosition(groupId) : damagedLogEnd;
             isInitialized = false;
@@ -290,6 +292,22 @@ final class Replica {
         }
     }
 
+    AdmittedProcesses getAdmittedProcesses() {
+        return admittedProcesses;
+    }
+
+    void mergeAdmittedProcesses(AdmittedProcesses other) {
+        setAdmittedProcesses(admittedProcesses.mergeProcesses(
+                other.processes(), nodeId -> nodeId == shard.nodeId || memberships.hasMember(nodeId)));
+    }
+
+    void setAdmittedProcesses(AdmittedProcesses processes) {
+        if (!processes.equals(admittedProcesses)) {
+            admittedProcesses = processes;
+            writeState();
+        }
+    }
+
     void setHistoryId(long newHistoryId) {
         historyId = newHistoryId;
         writeState();
@@ -319,11 +337,17 @@ final class Replica {
     }
 
     void send(Peer peer, Message message) {
+        if (needsAdmittedProcesses(message)) {
+            send(peer, admittedProcesses);
+        }
         peer.send(new Envelope(groupId, historyId, term, message));
     }
 
     /** Sends {@code message} in the current term once all earlier writes are durable, unless the peer restarts first. */
     void sendWhenDurable(Peer peer, Message message) {
+        if (needsAdmittedProcesses(message)) {
+            sendWhenDurable(peer, admittedProcesses);
+        }
         var envelope = new Envelope(groupId, historyId, term, message);
         long bootNonce = peer.getBootNonce();
         shard.durability.runWhenDurable(() -> {
@@ -344,6 +368,8 @@ final class Replica {
         if (entry.type() == LogEntry.MEMBERSHIP) {
             var record = new MembershipRecord(new LogPosition(entry.term(), index), Membership.decode(entry.payload()));
             setMemberships(memberships.addPending(List.of(record)));
+        } else if (entry.type() == LogEntry.BARRIER) {
+            mergeAdmittedProcesses(AdmittedProcesses.decodeBarrier(entry.payload()));
         }
         boolean isOverwrite = index <= log.getLastIndex();
         log.appendEntry(index, entry);
@@ -509,6 +535,13 @@ final class Replica {
         return true;
     }
 
+    private boolean needsAdmittedProcesses(Message message) {
+        return !admittedProcesses.isEmpty()
+                && (message instanceof Message.VoteRequest
+                        || message instanceof Message.Report
+                        || message instanceof Message.SnapshotOffer);
+    }
+
     private boolean canApplyThrough(long maxIndex) {
         return appliedIndex < Math.min(commitIndex, maxIndex) && damage == null && !isImporting;
     }
@@ -624,7 +657,8 @@ final class Replica {
                 pendingClearCount > 0,
                 memberships,
                 damagedLogEnd,
-                savedTermStarts);
+                savedTermStarts,
+                admittedProcesses);
         shard.logStore.putState(groupId, state.encode());
         shard.durability.recordWrite();
     }

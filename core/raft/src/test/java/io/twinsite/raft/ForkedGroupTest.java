@@ -96,7 +96,6 @@ class ForkedGroupTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "StateMachineSafety")
     void keepsEntriesIfNodesReachDifferentProcessesUnderOneName() {
         commitAndFlush(1);
         SimulatedNode original = cluster.getNode(3);

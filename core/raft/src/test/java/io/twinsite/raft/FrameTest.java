@@ -67,6 +67,9 @@ class FrameTest {
             new SnapshotOffer(14, POSITION, RECORD, List.of(new LogPosition(3, 9), new LogPosition(1, 8))),
             new SnapshotChunk(14, 2, true, new byte[] {3}),
             new SnapshotProgress(14, 3),
+            new Message.EntryRequest(POSITION),
+            new Message.EntryCopy(POSITION, new LogEntry(TERM, LogEntry.COMMAND, new byte[] {4})),
+            new AdmittedProcesses(List.of(new AdmittedProcesses.Admitted(3, Long.MAX_VALUE, POSITION))),
             new Message.TermStarts(List.of(new LogPosition(3, 9), new LogPosition(1, 2))),
             new SnapshotAborted(14));
     private static final Frame FRAME = new Frame(

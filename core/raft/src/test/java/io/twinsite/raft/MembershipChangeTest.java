@@ -3,7 +3,6 @@ package io.twinsite.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.Role;
-import io.twinsite.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +107,6 @@ class MembershipChangeTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "leaderId with blockedCause=DATA_DAMAGED")
     void electsLeaderIfOnlyLearnerHasCopyOfDamagedEntry() {
         cluster.waitUntil(() -> cluster.advanceMembership(GROUP, new Membership(List.of(1, 2, 3), List.of(4), 1)));
         cluster.waitUntilConverged();

@@ -55,7 +55,16 @@ class MessageExchangeTest {
     MessageExchangeTest() {
         logStore.putState(
                 GROUP,
-                new PersistentState(HISTORY_ID, 0, 0, true, false, MembershipHistory.UNKNOWN, null, List.of())
+                new PersistentState(
+                                HISTORY_ID,
+                                0,
+                                0,
+                                true,
+                                false,
+                                MembershipHistory.UNKNOWN,
+                                null,
+                                List.of(),
+                                AdmittedProcesses.NONE)
                         .encode());
         raft.bootstrapGroup(GROUP, MEMBERSHIP);
         syncLog();
