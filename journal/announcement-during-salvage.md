@@ -10,9 +10,3 @@ every message, so the orphan adopted the new term without the new membership. Th
 The simulator now repeats an announcement once if a salvage has started, within the same time. The product is unchanged.
 
 Test: `MembershipChangeTest.removesOrphanByAnnouncementAfterItsSalvage`.
-
-## Still open
-
-In seed 9461, a damaged log entry's only other copy is on a learner. Restarted voters do not elect a log shorter than the
-damaged one, and a learner cannot supply entries, so the group blocks with `DATA_DAMAGED` and needs a forced recovery.
-`MembershipChangeTest.electsLeaderIfOnlyLearnerHasCopyOfDamagedEntry` is expected to fail.

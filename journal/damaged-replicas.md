@@ -18,4 +18,8 @@ The terms in such a gap are unknown, so the WAL dropped the whole log. A former 
 
 The replica now compacts the log past the gap if its engine has applied the entry after it, as it could have done before the crash. That needs a state record from after the gap, so the WAL repeats it at a term's 8th, 16th, 32nd entry and so on.
 
-**Not built.** Another replica's applied index could decide a gap that the local engine has not flushed yet. That case still blocks.
+A gap that the engine had not flushed yet still blocked. The replica now stores its commit position every election timeout, and
+compacts past a gap before that position too. It then passes its log on and is repaired by a snapshot
+(`DamagedLogTest.electsLeaderIfOtherReplicasHaveAppliedLostEntries`).
+
+If no stored commit follows the gap, the group blocks. The damaged log may then hold a write that an old disk on another node has forgotten.

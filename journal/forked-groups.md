@@ -17,11 +17,17 @@ A node with an old log beside a new engine may be rebuilt needlessly.
 
 Test: `ForkedGroupTest`.
 
-## Still open
+## Forks that went unnoticed
 
-- A replica keeps the boundaries of its last 16 terms, until it installs a snapshot. An older fork can be unnoticed. The
-  earlier branch is then replaced without salvage, and so are entries that a restarted replica does not know to be committed.
-- If the clocks at a restore are behind those of the abandoned branch's restarts, terms can repeat.
+A later independent test replaced a branch without salvage in three ways.
+
+| Cause | Fix |
+|---|---|
+| A replica kept only its last 16 term boundaries | Every fork begins with skipped terms, so `TermBoundaries` keeps only the last 32 skips. A replica that is older than those counts as forked |
+| A snapshot erased the boundaries, and its offer could overtake the report | The offer carries them |
+| A restarted replica knew only its flushed entries to be committed | It stores its commit position every election timeout, in one log batch per shard |
+
+A replica that has missed 32 restarts or failed elections of its group is therefore salvaged although it may not be forked.
 
 ## Undecidable cases
 
@@ -33,5 +39,6 @@ In each row, the reachable nodes have identical disks in both histories, and the
 | The same, with B's disk empty | The same, and B loses its disk |
 | The same, with B's last commit erased without a trace | The same, and B loses power before that sync |
 | A and B are copied. The group moves to D and E, which stop. A and B restart from the copies and C empty, without the link | D and E were never added. The site loses power, and C its disk |
+| All three are copied and commit a write. C stops before it stores the commit, and returns after the restored group has served | C led, and only it held the write, which no client saw confirmed |
 
-The merge returns shipped writes. A disk that returns and knows the lost entries as committed is a fork, and is salvaged.
+In the first four rows no reachable node can raise an alert either. The merge returns shipped writes. A disk that returns and knows the lost entries as committed is a fork, and is salvaged.

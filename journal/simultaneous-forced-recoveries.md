@@ -5,8 +5,9 @@ Once reconnected, nodes stopped with "two leaders in one term", and acknowledged
 
 **Cause.** The epoch was the wall time in seconds.
 
-**Fix.** Each replica rounds it up to a value that is congruent, modulo 16, to its node number, or to the next residue that no lower member has. The lower epoch
-then salvages its writes like any discarded replica. Recoveries less than 16 s apart can win in either order. Two replicas
-that disagree on the membership can still have the same residue if a node number exceeds 16.
+**Fix.** Each epoch belongs to one node number, and a replica rounds the wall time up to its own. The lower epoch then
+salvages its writes like any discarded replica. The first fix had 16 residues, which higher node numbers shared. An epoch
+now counts eighths of a second. The numbers up to 64 own one in every 16 s, and the others one in every 240 s. Recoveries that
+are closer together can win in either order.
 
-**Test.** `LostDisksTest.keepsOneOfTwoSimultaneousForcedRecoveries`.
+**Test.** `LostDisksTest.keepsOneOfTwoSimultaneousForcedRecoveries`, `RecoveryEpochTest`.

@@ -9,7 +9,12 @@ elections than that, the map's `revEpoch` rises.
 
 Test: `RecoveryEpochTest.restartsAfterForcedRecoveryGetDistinctTerms`.
 
-## Still open
+## A clock that was ahead
 
-An election on a node whose clock is ahead has the same effect until that time arrives.
-`RecoveryEpochTest.restartsAfterElectionWithClockAheadGetDistinctTerms` is expected to fail.
+An election on a node whose clock was ahead had the same effect until that time arrived. A count that is over 16 ahead now
+skips to the next value that is congruent to the wall time modulo 65,536, and follows the wall time from there. Two branches
+then repeat a term only if their restarts are a multiple of that many seconds apart, give or take their elections.
+
+Random skips were rejected. The count has 30 bits, so skips that suit 1,024 partitions would exhaust it in about 1,000 restarts.
+
+Tests: `RecoveryEpochTest.restartsAfterElectionWithClockAheadGetDistinctTerms`, `ForkedGroupTest.salvagesForkAfterElectionOnWrongClock`.

@@ -10,7 +10,13 @@ The greeting now carries a random process ID. `PeerProcesses` admits one process
 the configured address, and never readmits a replaced one. A node that moves to another address without closing its
 connections waits for their 12 s timeout.
 
-Each node decides alone. Two nodes that are configured with different addresses for the name, or that can each reach only
-one of the processes, can still admit different ones. Closing that needs the admitted process in the replicated log.
+Each node decides alone, so two nodes that reach different processes could still admit different ones. From cluster version 3,
+an admission barrier therefore names the admitted process. Replicas store those names (`AdmittedProcesses`), and send them
+ahead of vote requests, reports and snapshot offers. A process that learns of a successor recovers again, as after a boot. That
+is a restart with an intact disk, which the model covers.
 
-Tests: `PeerChannelTest.refusesSecondProcessUnderNameOfConnectedPeer`, `PeerProcessesTest`.
+A process that recovers by reports while its group has no leader is named in no barrier. It has reached every other member,
+though, and each refuses the earlier process until its own next restart.
+
+Tests: `PeerChannelTest.refusesSecondProcessUnderNameOfConnectedPeer`, `PeerProcessesTest`,
+`ForkedGroupTest.keepsEntriesIfNodesReachDifferentProcessesUnderOneName`.

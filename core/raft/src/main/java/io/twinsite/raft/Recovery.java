@@ -77,6 +77,7 @@ final class Recovery {
         var admitted = processes.findProcess(shard.nodeId);
         if (admitted != null
                 && admitted.bootNonce() != shard.bootNonce
+                && RecoveryEpochs.isSameEpoch(admitted.barrier().term(), replica.getTerm())
                 && !admitted.equals(checkedProcesses.findProcess(shard.nodeId))) {
             restartRecovery();
         }
