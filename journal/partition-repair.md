@@ -83,7 +83,8 @@ Beyond parity, replicas exchange key ranges. A lost block hides which keys it he
   and whole lock records. Lost sequences and queue positions get entries without effect.
 
 **Not built.** Reading a newer table file beneath a damaged block's key range, so three overlapping ranges block although
-their damaged records differ. Taking table records from a replica that is behind and has lost its index.
+their damaged records differ (`SalvagingStoreTest.keepsNewerVersionsOfRecordsInDamagedBlock` is expected to fail). Those records alone would
+not unblock the partition, because no replica could show that the overlap held no other key. Taking table records from a replica that is behind and has lost its index.
 
 ## Unwinding
 

@@ -15,8 +15,8 @@ an admission barrier therefore names the admitted process. Replicas store those 
 ahead of vote requests, reports and snapshot offers. A process that learns of a successor recovers again, as after a boot. That
 is a restart with an intact disk, which the model covers.
 
-A process that recovers by reports while its group has no leader is named in no barrier. It has reached every other member,
-though, and each refuses the earlier process until its own next restart.
+A leader also names itself, and appends a barrier for a follower that recovered by reports. Until the other voter has that
+barrier, its transport refuses the earlier process, because the recovery needed its report.
 
 Tests: `PeerChannelTest.refusesSecondProcessUnderNameOfConnectedPeer`, `PeerProcessesTest`,
-`ForkedGroupTest.keepsEntriesIfNodesReachDifferentProcessesUnderOneName`.
+`ForkedGroupTest.keepsEntriesIfNodesReachDifferentProcessesUnderOneName` and `keepsEntriesOfProcessThatReplacedAnotherByReports`.

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The process that each member's latest admission barrier named. An earlier process under the same node ID may still run,
+ * The process of each member that a leader's barrier last named. An earlier process under the same node ID may still run,
  * and lacks what its successor has acknowledged. It recovers again when it receives this list, which travels in barriers
  * and ahead of vote requests, reports and snapshot offers. Empty before cluster version 3.
  */

@@ -130,8 +130,12 @@ final class Election {
             replica.sendWhenDurable(candidate, new VoteGranted(false));
             return;
         }
+        // The election that waits for this replica's sync must not be overtaken by the next one.
+        if (unsyncedVoteCount > 0) {
+            return;
+        }
         // A campaign ends the bootstrap, after which this replica could not rejoin if a crash left it uninitialized.
-        replica.sendWhenDurable(candidate, new VoteGranted(true));
+        sendElectionMessage(candidate, new VoteGranted(true), true);
         // Of two simultaneous pre-votes only one continues, so that the vote is not split.
         boolean hasPriority = candidate.nodeId < shard.nodeId || request.last().isAfter(replica.log.getLastPosition());
         if (phase == Phase.PRE_VOTE && hasPriority) {
@@ -187,8 +191,12 @@ final class Election {
         var request = new VoteRequest(phase == Phase.PRE_VOTE, replica.log.getLastPosition());
         for (int nodeId : replica.getMemberships().getLatest().voters()) {
             if (nodeId != shard.nodeId) {
-                replica.sendWhenDurable(shard.peers.openPeer(nodeId), request);
+                sendElectionMessage(shard.peers.openPeer(nodeId), request, request.isPreVote());
             }
+        }
+        if (request.isPreVote() && replica.isInitializationDurable()) {
+            countVote(shard.nodeId);
+            return;
         }
         // Even a sole voter must not lead a term that a crash would let it use again.
         long term = replica.getTerm();
@@ -197,6 +205,15 @@ final class Election {
                 countVote(shard.nodeId);
             }
         });
+    }
+
+    /** A pre-vote promises nothing. If it waited for a slow sync, the staggered campaigns would coincide and split the vote. */
+    private void sendElectionMessage(Peer peer, Message message, boolean isPreVote) {
+        if (isPreVote && replica.isInitializationDurable()) {
+            replica.send(peer, message);
+        } else {
+            replica.sendWhenDurable(peer, message);
+        }
     }
 
     private void countVote(int voterId) {

@@ -29,6 +29,9 @@ final class Leader {
     /** The replicas that requested a report, and have not acknowledged an append as recovered since. */
     private final Set<Peer> reportRecipients = new HashSet<>();
 
+    /** The replicas whose present process {@link #nameRecoveredProcess} has checked. */
+    private final Set<Peer> namedPeers = new HashSet<>();
+
     private boolean isAcquired;
     private long readRetryMillis;
     private long stepDownMillis = NEVER;
@@ -45,7 +48,7 @@ final class Leader {
         replica.advanceCommitIndex(Math.max(
                 replica.getAppliedIndex(),
                 replica.getCommittedRecord().position().index()));
-        this.termStartIndex = appendBarrier();
+        this.termStartIndex = appendBarrier(shard.nodeId, shard.bootNonce);
         followers.updateMembers(removedPeers::add);
     }
 
@@ -114,12 +117,15 @@ final class Leader {
                 replica.stateMachine.onFollowerRecovered();
             }
             if (follower.needsBarrier()) {
-                follower.setBarrierIndex(appendAdmissionBarrier(sender));
+                follower.setBarrierIndex(appendBarrier(sender.nodeId, sender.getBootNonce(replica.groupId)));
+            } else if (follower.getQuorumIndex() >= termStartIndex) {
+                nameRecoveredProcess(sender);
             }
         }
     }
 
     void onPeerEvent(Peer peer, Peer.Event event) {
+        namedPeers.remove(peer);
         FollowerProgress follower = followers.findFollower(peer.nodeId);
         if (follower != null) {
             follower.onPeerEvent(event);
@@ -211,16 +217,27 @@ final class Leader {
         return isAcquired && shard.cacheBytes.isAvailable() ? log.getLastIndex() : log.getDurableIndex();
     }
 
-    private long appendAdmissionBarrier(Peer peer) {
-        if (shard.host.isVersion3Active()) {
-            var barrier = new LogPosition(replica.getTerm(), log.getLastIndex() + 1);
-            var process = new AdmittedProcesses.Admitted(peer.nodeId, peer.getBootNonce(replica.groupId), barrier);
-            replica.mergeAdmittedProcesses(new AdmittedProcesses(List.of(process)));
+    /**
+     * Names a process that recovered by reports, and so had no barrier. It must have stored this term's first entry,
+     * which would have made a superseded process recover again.
+     */
+    private void nameRecoveredProcess(Peer peer) {
+        if (shard.host.isVersion3Active() && namedPeers.add(peer)) {
+            long bootNonce = peer.getBootNonce(replica.groupId);
+            var admitted = replica.getAdmittedProcesses().findProcess(peer.nodeId);
+            if (admitted == null || admitted.bootNonce() != bootNonce) {
+                var _ = appendBarrier(peer.nodeId, bootNonce);
+            }
         }
-        return appendBarrier();
     }
 
-    private long appendBarrier() {
+    /** Appends a barrier that names {@code bootNonce} as the process of {@code nodeId}. */
+    private long appendBarrier(int nodeId, long bootNonce) {
+        if (shard.host.isVersion3Active()) {
+            var barrier = new LogPosition(replica.getTerm(), log.getLastIndex() + 1);
+            replica.mergeAdmittedProcesses(
+                    new AdmittedProcesses(List.of(new AdmittedProcesses.Admitted(nodeId, bootNonce, barrier))));
+        }
         return appendEntry(LogEntry.BARRIER, replica.getAdmittedProcesses().encodeBarrier());
     }
 

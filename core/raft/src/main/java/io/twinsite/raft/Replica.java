@@ -30,6 +30,7 @@ final class Replica {
     private boolean isInitialized;
     private MembershipHistory memberships;
     private int pendingClearCount;
+    private int unsyncedInitializationCount;
 
     /** The local log is known to be committed up to here. An engine that is ahead of the log has applied more. */
     private long commitIndex;
@@ -95,6 +96,10 @@ final class Replica {
             return DiskState.BOOTSTRAPPING;
         }
         return isInitialized ? DiskState.INITIALIZED : DiskState.UNINITIALIZED;
+    }
+
+    boolean isInitializationDurable() {
+        return unsyncedInitializationCount == 0;
     }
 
     long getTerm() {
@@ -323,6 +328,8 @@ final class Replica {
         if (isInitialized != isNowInitialized) {
             isInitialized = isNowInitialized;
             writeState();
+            unsyncedInitializationCount++;
+            shard.durability.runWhenDurable(() -> unsyncedInitializationCount--);
         }
     }
 

@@ -109,14 +109,28 @@ class ForkedGroupTest {
         cluster.network.isolateNode(2);
         long value = cluster.commitValues(GROUP, 1);
 
-        List.of(cluster.getNode(1), replacement).forEach(SimulatedNode::killProcess);
-        cluster.nodes.set(2, original);
-        cluster.network.healLinks();
-        cluster.loop.advanceTime(2 * DOWNTIME_MILLIS);
-        cluster.getNode(1).startProcess();
+        assertValueSurvivesReturnOfProcess(original, value);
+    }
 
+    @Test
+    void keepsEntriesOfProcessThatReplacedAnotherByReports() {
         commitAndFlush(1);
-        assertThat(cluster.getValues(2, GROUP)).contains(value);
+        SimulatedNode original = cluster.getNode(3);
+        original.pauseProcess(2 * DOWNTIME_MILLIS);
+        var replacement = new SimulatedNode(3, cluster);
+        replacement.replaceDisk(original.copyDisk());
+        cluster.nodes.set(2, replacement);
+        cluster.network.dropFilter =
+                message -> message instanceof Message.AppendAccepted accepted && accepted.isRecovering();
+        replacement.startProcess();
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+        cluster.network.clearFaults();
+        cluster.commitValues(GROUP, 1);
+        cluster.loop.advanceTime(1_000);
+        cluster.network.isolateNode(2);
+        long value = cluster.commitValues(GROUP, 1);
+
+        assertValueSurvivesReturnOfProcess(original, value);
     }
 
     @ParameterizedTest
@@ -228,6 +242,17 @@ class ForkedGroupTest {
         returnAbandonedDisk(oldDisk);
 
         assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
+    private void assertValueSurvivesReturnOfProcess(SimulatedNode original, long value) {
+        List.of(cluster.getNode(1), cluster.getNode(3)).forEach(SimulatedNode::killProcess);
+        cluster.nodes.set(2, original);
+        cluster.network.healLinks();
+        cluster.loop.advanceTime(2 * DOWNTIME_MILLIS);
+        cluster.getNode(1).startProcess();
+
+        commitAndFlush(1);
+        assertThat(cluster.getValues(2, GROUP)).contains(value);
     }
 
     /** Restores the group from a copy, and returns a disk of the branch that this abandons. */

@@ -7,6 +7,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.KeyRange;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -61,6 +62,20 @@ class SalvagingStoreTest {
         assertThat(drainDamage()).containsExactly(partition);
         assertThat(findUnreadablePartitions()).containsExactly(partition);
         assertThat(countUnreadableRecords()).isOne();
+    }
+
+    /** Such records could shrink the lost ranges, so that those of three replicas overlap less often. */
+    @Test
+    @ExpectedFailure(messagePattern = "unreadable records with an intact newer version")
+    void keepsNewerVersionsOfRecordsInDamagedBlock() throws IOException {
+        var _ = damageMiddleOfTable();
+        writeRecords(TABLE_ID, RECORDS_PER_PARTITION, 100);
+
+        runUntilReplaced();
+
+        assertThat(countUnreadableRecords())
+                .as("unreadable records with an intact newer version")
+                .isZero();
     }
 
     @Test
