@@ -82,7 +82,9 @@ final class Transitions {
                 && extendedLog != receiver.log
                 && Log.startsWith(extendedLog, receiver.log)
                 && Log.hasNode(Log.getVoters(extendedLog), receiverId)) {
-            addTransition("%s sends a copy of an entry to %s", senderId, receiverId).editNode(receiverId).log = extendedLog;
+            addTransition("%s sends a copy of an entry to %s", senderId, receiverId)
+                    .editNode(receiverId)
+                    .log = extendedLog;
         }
     }
 
