@@ -8,7 +8,16 @@ replaced a newer write, and two writes shared a version and so a verdict.
 **Fix.** In a leadership that may have gone backward, the first change of such a document skips a random distance of up to
 17 ms, as does a hybrid clock that is ahead. A forgotten value then recurs with a probability of 1 in 17 million.
 
-**Not fixed.** If a restore forgets only imports, a document's CAS returns to its value in the copy. Imports are not
-streamed, so both sites' disks equal those of a history in which the site lost power at the time of the copy.
+**Forgotten imports.** If a restore forgot only imports, a document's CAS returned to its value in the copy. Imports are not
+streamed, so both sites' disks equalled those after a power loss. Raising every CAS at each restart would fail clients' valid
+conditions, and a stream entry per import would look like an echo. Instead, the leader continues on a new branch after an
+import, at most once a second, and the other site stores the ID without a mutation (`BranchRenewal`). The handshake then finds an
+unknown branch, and the merge raises every CAS. This adds two messages and a header flag to cluster version 3, and up to one
+log entry per second at each site for a partition with imports.
+
+An import in the last second, or during a link outage that lasts until the restore, leaves no evidence, like an unshipped write.
+
+**Removed documents.** The simulator also found a falling CAS on a key that a rebuild had removed. That removal now raises
+`casFloor`, as a purge does.
 
 **Test.** `ReusedIdentifierTest`.

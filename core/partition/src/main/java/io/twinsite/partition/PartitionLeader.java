@@ -20,6 +20,7 @@ import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.lock.LockServices;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
+import io.twinsite.partition.recovery.BranchRenewal;
 import io.twinsite.partition.recovery.ClockHistory;
 import io.twinsite.partition.recovery.FirstHandshake;
 import io.twinsite.partition.recovery.MergeCoordinator;
@@ -93,11 +94,18 @@ final class PartitionLeader {
         var conflicts = new ConflictWriter(state);
         var dictionaries = new PartitionDictionaries(state);
         var identity = new StreamIdentity(state);
+        var branchRenewal = new BranchRenewal(state, identity);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
         rangeGuard = new RangeGuard(state, this::submit);
         damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
         var localWriter = new LocalWriter(
-                state, documents, clock, conflicts, new BodyEncoder(context, dictionaries), damageGuard::isLost);
+                state,
+                documents,
+                clock,
+                conflicts,
+                new BodyEncoder(context, dictionaries),
+                damageGuard::isLost,
+                branchRenewal::recordImport);
         transformer = localWriter.getTransformer();
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
         locks = new LockManager(new LockServices(
@@ -124,8 +132,8 @@ final class PartitionLeader {
                 staleReadGuard,
                 dictionaries,
                 firstHandshake);
-        outboundStream =
-                new OutboundStream(state, identity, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
+        outboundStream = new OutboundStream(
+                state, identity, branchRenewal, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
         reinserter = new SalvageReinserter(
                 state,
                 replies,

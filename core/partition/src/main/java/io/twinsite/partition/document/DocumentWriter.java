@@ -178,9 +178,10 @@ public final class DocumentWriter {
      */
     public void removeTombstone(Key key, DocumentMetadata current) {
         var tombstone = removeDocument(key, current);
-        boolean hasCasFloor = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
         state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.version().timestamp());
-        state.raiseValue(hasCasFloor ? HeaderField.CAS_FLOOR : HeaderField.PURGE_FLOOR, tombstone.cas());
+        if (!hasCasFloor()) {
+            state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.cas());
+        }
         state.getContext().countEvent(StoreCounter.TOMBSTONES_PURGED);
     }
 
@@ -194,9 +195,16 @@ public final class DocumentWriter {
             writeReplicated(key, current, current.version(), current.vector(), null);
             tombstone = getMetadata(key);
         }
+        if (hasCasFloor()) {
+            state.raiseValue(HeaderField.CAS_FLOOR, tombstone.cas());
+        }
         state.addValue(HeaderField.TOMBSTONE_COUNT, -1);
         state.addEffect(new Effect.RemoveDocument(key, tombstone.changeSequence()));
         return tombstone;
+    }
+
+    private boolean hasCasFloor() {
+        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
 
     private Document createDocument(

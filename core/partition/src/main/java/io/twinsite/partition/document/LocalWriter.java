@@ -43,24 +43,30 @@ public final class LocalWriter {
     private final ConflictWriter conflicts;
     private final BodyEncoder bodyEncoder;
     private final Predicate<Key> isLost;
+    private final Runnable importListener;
     private final BodyTransformer transformer;
 
     private record EditResult(Content content, Attributes localAttributes, boolean isImport) {}
 
-    /** {@code isLost} tests whether a document is damaged and has no intact copy. */
+    /**
+     * {@code isLost} tests whether a document is damaged and has no intact copy. {@code importListener} runs within the
+     * entry of each import.
+     */
     public LocalWriter(
             LeaderState state,
             DocumentWriter documents,
             PartitionClock clock,
             ConflictWriter conflicts,
             BodyEncoder bodyEncoder,
-            Predicate<Key> isLost) {
+            Predicate<Key> isLost,
+            Runnable importListener) {
         this.state = state;
         this.documents = documents;
         this.clock = clock;
         this.conflicts = conflicts;
         this.bodyEncoder = bodyEncoder;
         this.isLost = isLost;
+        this.importListener = importListener;
         this.transformer = new BodyTransformer(state, documents);
     }
 
@@ -314,6 +320,7 @@ public final class LocalWriter {
 
     private Response storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
         var metadata = documents.writeImport(key, current, cas, localAttributes);
+        importListener.run();
         state.getContext().countEvent(StoreCounter.IMPORTS);
         return new Response.Written(metadata.version(), cas, metadata.vector(), /* imported= */ true);
     }

@@ -34,7 +34,7 @@ public final class StreamIdentity {
     private static final long VERSION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final LeaderState state;
-    private final long branchId;
+    private long branchId;
 
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
@@ -152,6 +152,13 @@ public final class StreamIdentity {
             state.setValue(HeaderField.BRANCH_ID, branchId);
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
         }
+    }
+
+    /** Logs the next generation of this leadership's branch, and returns its ID. Requires {@link #isTargetVerified}. */
+    long renewBranch() {
+        branchId = createIdAfter(branchId);
+        state.setValue(HeaderField.BRANCH_ID, branchId);
+        return branchId;
     }
 
     /**

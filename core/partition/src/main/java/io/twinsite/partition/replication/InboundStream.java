@@ -103,6 +103,14 @@ public final class InboundStream {
         });
     }
 
+    /** Stores the branch on which the source of the open stream continues. */
+    public void storeSourceBranch(long branchId) {
+        sourceBranchId = branchId;
+        if (state.getValue(HeaderField.INBOUND_BRANCH_ID) != branchId) {
+            state.setValue(HeaderField.INBOUND_BRANCH_ID, branchId);
+        }
+    }
+
     public MissingBodies getMissingBodies() {
         return resolver.getMissingBodies();
     }

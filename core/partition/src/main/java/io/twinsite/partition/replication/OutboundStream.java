@@ -8,6 +8,7 @@ import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.recovery.BranchRenewal;
 import io.twinsite.partition.recovery.FirstHandshake;
 import io.twinsite.partition.recovery.MergeCoordinator;
 import io.twinsite.partition.recovery.StaleReadGuard;
@@ -29,6 +30,7 @@ public final class OutboundStream {
     private final LeaderState state;
     private final MutationLog mutationLog;
     private final StreamIdentity identity;
+    private final BranchRenewal branchRenewal;
     private final MergeCoordinator mergeCoordinator;
     private final PartitionDictionaries dictionaries;
     private final StaleReadGuard staleReadGuard;
@@ -40,6 +42,7 @@ public final class OutboundStream {
     public OutboundStream(
             LeaderState state,
             StreamIdentity identity,
+            BranchRenewal branchRenewal,
             MergeCoordinator mergeCoordinator,
             StaleReadGuard staleReadGuard,
             PartitionDictionaries dictionaries,
@@ -47,6 +50,7 @@ public final class OutboundStream {
         this.state = state;
         this.mutationLog = state.getCommitted().getStorage().getMutationLog();
         this.identity = identity;
+        this.branchRenewal = branchRenewal;
         this.mergeCoordinator = mergeCoordinator;
         this.dictionaries = dictionaries;
         this.staleReadGuard = staleReadGuard;
@@ -57,6 +61,10 @@ public final class OutboundStream {
 
     public StreamIdentity getIdentity() {
         return identity;
+    }
+
+    public BranchRenewal getBranchRenewal() {
+        return branchRenewal;
     }
 
     /** Tells {@code callback} whether the stream may resume at {@code position}; starts a merge if this side went backward. */

@@ -155,7 +155,10 @@ public sealed interface HeaderField {
     /** The highest loser among the conflict records from discarded replicas. From cluster version 3. */
     Timestamp REINSERTED_TIMESTAMP = new Timestamp(52);
 
-    int FIELD_COUNT = 53;
+    /** Whether the partition has had an import, so that its target stores every branch. From cluster version 3. */
+    Flag HAS_IMPORTS = new Flag(53);
+
+    int FIELD_COUNT = 54;
 
     int index();
 

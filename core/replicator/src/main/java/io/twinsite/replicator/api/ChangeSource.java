@@ -32,6 +32,14 @@ public interface ChangeSource {
     /** Called when the stream starts and several times a second afterwards, even if it is paused. */
     default void setPeerReachability(PeerReachability reachability) {}
 
+    /** Returns the committed branch that the target must store even without a mutation, or {@link StreamPosition#NO_BRANCH}. */
+    default long getReportedBranchId() {
+        return StreamPosition.NO_BRANCH;
+    }
+
+    /** Signals that the target has stored a result of {@link #getReportedBranchId}. */
+    default void confirmBranch(long branchId) {}
+
     StreamControls getControls();
 
     /** Returns the highest sequence that the log no longer holds, or 0. */

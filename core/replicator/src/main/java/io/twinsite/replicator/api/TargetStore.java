@@ -25,6 +25,9 @@ public interface TargetStore {
      */
     void openStream(StreamOffer offer, Consumer<StreamPosition> callback);
 
+    /** Replaces the offer's branch, in the position and for the following mutations. */
+    default void storeSourceBranch(long branchId) {}
+
     /** Returns whether to answer {@code offer}. A partition may do so although it takes no mutations. */
     default boolean admitHandshake(StreamOffer offer) {
         return !isClosing();

@@ -108,6 +108,10 @@ public final class Receiver {
         if (session == null || !session.isEstablished()) {
             return List.of();
         }
+        if (message instanceof Message.Branch branch) {
+            storeBranch(session, branch.branchId());
+            return List.of();
+        }
         if (isClosing(session, message)) {
             closeSession(message.partition());
             return List.of();
@@ -239,6 +243,16 @@ public final class Receiver {
     private void chargeCost(InboundSession session, long costBytes) {
         commitBudget.chargeBytes(session, costBytes);
         session.target.recordCost(costBytes);
+    }
+
+    // Like a handshake, a branch needs no disk space.
+    private void storeBranch(InboundSession session, long branchId) {
+        session.target.storeSourceBranch(branchId);
+        session.target.runAfterCommit(() -> {
+            if (sessions[session.partition] == session) {
+                session.link.addMessage(new Message.BranchStored(session.partition, branchId));
+            }
+        });
     }
 
     private void openSession(Link link, Message.Open open) {

@@ -3,6 +3,7 @@ package io.twinsite.replicator.sender;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
 import io.twinsite.model.RangeReader;
+import io.twinsite.model.StreamPosition;
 import io.twinsite.replicator.api.ChangeSource;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.wire.Message;
@@ -50,6 +51,7 @@ final class OutboundSession {
     private final ArrayDeque<Long> requestedBodies = new ArrayDeque<>();
     private final ArrayDeque<Mutation> unsentDictionaries = new ArrayDeque<>();
     private boolean streaming;
+    private long reportedBranchId = StreamPosition.NO_BRANCH;
     private long sentSequence;
     private long unelidedSequence;
     private long overdueSequence;
@@ -83,6 +85,15 @@ final class OutboundSession {
     void sendHandshake() {
         link.attachStream();
         link.addMessage(new Message.Open(partition, nonce, source.getOffer()));
+    }
+
+    /** Sends the source's branch if the target must store it, and this session has not sent it. */
+    void reportBranch() {
+        long branchId = source.getReportedBranchId();
+        if (branchId != reportedBranchId && streaming && !isObsolete()) {
+            reportedBranchId = branchId;
+            link.addMessage(new Message.Branch(partition, branchId));
+        }
     }
 
     /** The entries up to {@code overdueSequence} are elided, whatever the shard's backlog. */

@@ -125,6 +125,7 @@ final class StreamSender {
 
     void scheduleSession() {
         if (session != null) {
+            session.reportBranch();
             session.queue.scheduleSession(session);
         }
     }
@@ -133,9 +134,9 @@ final class StreamSender {
     long recordNewMutations(long nowNanos) {
         long previousSequence = countedSequence;
         countedSequence = source.getLastSequence();
-        commitTimes.recordCommit(countedSequence, nowNanos);
         long mutationCount = countedSequence - previousSequence;
         if (mutationCount > 0) {
+            commitTimes.recordCommit(countedSequence, nowNanos);
             timer.recordCommit(countedSequence);
         }
         if (session != null) {
@@ -164,6 +165,7 @@ final class StreamSender {
                 current.onClosedByTarget();
                 retryLater(nowNanos);
             }
+            case Message.BranchStored stored -> source.confirmBranch(stored.branchId());
             case Message.BodyRequest request -> current.setRequestedBodies(request.sequences());
         }
         scheduleSession();

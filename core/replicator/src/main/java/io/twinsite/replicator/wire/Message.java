@@ -35,6 +35,12 @@ public sealed interface Message {
     /** A part of an encoded message that is too large for one frame. */
     record Fragment(int partition, boolean last, boolean compressible, byte[] bytes) implements ToTarget {}
 
+    /** Names the branch on which the source continues, although it may send no mutation. From cluster version 3. */
+    record Branch(int partition, long branchId) implements ToTarget {}
+
+    /** Answers a {@link Branch}. */
+    record BranchStored(int partition, long branchId) implements ToSource {}
+
     /** Answers the {@link Open} with the same {@code nonce}. */
     record Opened(int partition, long nonce, StreamPosition position) implements ToSource {}
 

@@ -58,6 +58,8 @@ public final class PayloadDecoder {
             case WireFormat.OPENED ->
                 new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages, false));
             case WireFormat.CLOSED -> new Message.Closed(partition);
+            case WireFormat.BRANCH -> new Message.Branch(partition, messages.readVarLong());
+            case WireFormat.BRANCH_STORED -> new Message.BranchStored(partition, messages.readVarLong());
             case WireFormat.BODIES -> readBodies(partition);
             case WireFormat.BODY_REQUEST -> readBodyRequest(partition);
             case WireFormat.FRAGMENT -> readFragment(partition);

@@ -59,6 +59,9 @@ public final class PayloadEncoder {
                 opened.position().writeTo(messages);
             }
             case Message.Closed(int partition) -> writeType(WireFormat.CLOSED, partition);
+            case Message.Branch(int partition, long branchId) -> writeBranch(WireFormat.BRANCH, partition, branchId);
+            case Message.BranchStored(int partition, long branchId) ->
+                writeBranch(WireFormat.BRANCH_STORED, partition, branchId);
             case Message.Bodies bodies -> writeBodies(bodies);
             case Message.BodyRequest request -> writeBodyRequest(request);
             case Message.Fragment fragment -> writeFragment(fragment);
@@ -113,6 +116,11 @@ public final class PayloadEncoder {
 
     private void writeType(int type, int partition) {
         messages.writeVarLong(((long) partition << WireFormat.TYPE_BITS) | type);
+    }
+
+    private void writeBranch(int type, int partition, long branchId) {
+        writeType(type, partition);
+        messages.writeVarLong(branchId);
     }
 
     private void writeBatch(Message.Batch batch) {

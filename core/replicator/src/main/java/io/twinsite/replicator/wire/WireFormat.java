@@ -30,6 +30,9 @@ final class WireFormat {
     /** As {@link #OPENED}, followed by the reverse sequence. Sent only to a source whose offer asks for that. */
     static final int OPENED_WITH_REVERSE_SEQUENCE = 12;
 
+    static final int BRANCH = 13;
+    static final int BRANCH_STORED = 14;
+
     /** A message starts with the varint {@code partition << TYPE_BITS | type}: two bytes for 1,024 partitions. */
     static final int TYPE_BITS = 4;
 

@@ -88,6 +88,8 @@ class PayloadCodecTest {
                 new Message.BodyRequest(3, List.of(4L, 900L)),
                 new Message.Acknowledgement(9, 100, 98),
                 new Message.Closed(8),
+                new Message.Branch(7, 3L << 32),
+                new Message.BranchStored(7, 3L << 32),
                 ping,
                 new Message.Pong(ping, 11));
     }

@@ -40,6 +40,16 @@ public final class PartitionChangeSource implements ChangeSource {
     }
 
     @Override
+    public long getReportedBranchId() {
+        return stream.getBranchRenewal().getReportedBranchId();
+    }
+
+    @Override
+    public void confirmBranch(long branchId) {
+        stream.getBranchRenewal().confirmBranch(branchId);
+    }
+
+    @Override
     public StreamControls getControls() {
         return stream.getControls();
     }

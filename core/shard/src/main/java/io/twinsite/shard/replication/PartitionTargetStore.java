@@ -43,6 +43,11 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
+    public void storeSourceBranch(long branchId) {
+        stream.storeSourceBranch(branchId);
+    }
+
+    @Override
     public boolean admitHandshake(StreamOffer offer) {
         return !stream.isTransferringLeadership() && admission.admitHandshake(offer);
     }

@@ -3,12 +3,12 @@ package io.twinsite.shard.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.replicator.api.ReplicatorSettings;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +79,8 @@ class ReusedIdentifierTest {
         ChangeCursor firstCursor = restored.getQueries().getEndCursor();
         restored.restoreBackup(restored.createBackup());
         pair.waitUntilConverged();
+        // The other site must not learn of the imports, or it would reveal the restore.
+        pair.setLinkStalled(true);
         restored.importDocument("pallet");
         ChangeCursor secondCursor =
                 restored.getQueries().readChanges(firstCursor, 10).nextCursor();
@@ -156,7 +158,6 @@ class ReusedIdentifierTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "CAS after the restore")
     void keepsCasAboveImportIfRestoreForgetsNothingElse() {
         restored.writeDocument("pallet", "initial");
         pair.waitUntilConverged();
@@ -167,6 +168,58 @@ class ReusedIdentifierTest {
         pair.waitUntilConverged();
 
         assertThat(restored.getCas("pallet")).as("CAS after the restore").isGreaterThanOrEqualTo(forgottenCas);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void keepsCasAboveLaterImport(boolean isLinkStalled, boolean hasFailover) {
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        restored.importDocument("pallet");
+        var backup = restored.createBackup();
+        pair.setLinkStalled(isLinkStalled);
+        long forgottenCas = restored.importDocument("pallet");
+        if (hasFailover) {
+            restored.failOver();
+        }
+        pair.advanceTime(Duration.ofSeconds(2));
+        pair.waitUntilConverged();
+
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(restored.getCas("pallet")).isGreaterThan(forgottenCas);
+    }
+
+    @Test
+    void keepsCasAndStreamsNothingIfRestartForgetsNoImport() {
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        long lastSequence = restored.getStatus().lastSequence();
+        long cas = 0;
+        for (int importCount = 0; importCount < 20; importCount++) {
+            cas = restored.importDocument("pallet");
+        }
+
+        restored.restoreBackup(restored.createBackup());
+        pair.waitUntilConverged();
+
+        assertThat(restored.getCas("pallet")).isEqualTo(cas);
+        assertThat(restored.getStatus().lastSequence()).isEqualTo(lastSequence);
+    }
+
+    @Test
+    void keepsCasAboveDocumentThatRebuildRemoved() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        long removedCas = restored.getCas("pallet");
+        pair.west.getDocumentTable().removeDocument(Key.of("pallet"));
+        restored.startRebuild();
+        pair.waitUntilConverged();
+
+        restored.writeDocument("pallet", "again");
+        pair.waitUntilConverged();
+
+        assertThat(restored.getCas("pallet")).isGreaterThan(removedCas);
     }
 
     private void writeFutureDocument(boolean isOwnClockAhead) {
