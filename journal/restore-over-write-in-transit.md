@@ -10,7 +10,12 @@ searches the conflict log for writes that lost to it. Without the link, both nee
 A further independent test found that a write queued behind a lock is not in the backlog. In partitions that have a queue at the
 other site, a backup restore therefore looks up each document that it would replace, at the cost of a round trip.
 
-Sites take writes independently, so a write made after the last check can still lose. It is then in the conflict log, and a
-backup restore stops and names it.
+That lookup also skipped a document whose queue held only the restoring site's own mistaken write. It now counts only the
+writes that the other site accepted.
 
-Tests: `ConflictApiIT.restoreRefusesWhileOtherSiteMayHaveNewerWrite`, `BackupIT.restoreNeverReplacesWriteThatHasNotArrived`.
+**Not fixable.** A write made after the last check can still lose. Until a link delay has passed, east cannot tell a history in
+which west has just written the document from one in which it has not. Excluding such a write needs a lock at west, which
+would make west's writes wait for the link. Dating the restored version lower would let the write win, but also let an older
+mistake win. The write is in the conflict log, and a backup restore stops and names it.
+
+Tests: `ConflictApiIT.restoreRefusesWhileOtherSiteMayHaveNewerWrite`, `BackupIT`.

@@ -269,6 +269,17 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/PurgeResult" } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/conflicts/reinsert:
+    post:
+      operationId: reinsertConflicts
+      summary: Add a backup's records to the logs that lack them
+      description: The request has the versioned binary format that `twinsite backup restore` sends. It can be repeated.
+      x-permission: administer
+      requestBody: { required: true, content: { application/octet-stream: {} } }
+      responses:
+        "204": { description: Every record is in its site's log. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/conflicts/feed:
     get:
       operationId: streamConflicts
@@ -897,6 +908,7 @@ components:
         written_at: { type: [string, "null"] }
         lock_remaining_millis: { type: integer, format: int64 }
         queued_write_count: { type: integer, format: int64 }
+        queued_replicated_write_count: { type: integer, format: int64, description: Those of the queued writes that came from the other site. }
     LockResult:
       type: object
       properties:

@@ -46,12 +46,17 @@ public record ConflictQueries(ApiClient client, ConflictFilter filter) {
 
     /** Passes every record to {@code consumer}, in no particular order, or throws if a leader is unreachable. */
     public void scanRecords(Consumer<ConflictJson> consumer) {
-        Summary summary = streamExport(line -> Optional.ofNullable(
-                        ApiJson.fromString(line, ConflictExportLine.class).conflict())
-                .ifPresent(consumer));
+        Summary summary = scanReachableRecords(consumer);
         if (!summary.complete() && !summary.reachedAllPartitions()) {
             throw new ToolException("cannot read the conflict log: " + String.join("; ", summary.notes()));
         }
+    }
+
+    /** Like {@link #scanRecords}, but the result says whether a leader was unreachable. */
+    public Summary scanReachableRecords(Consumer<ConflictJson> consumer) {
+        return streamExport(line -> Optional.ofNullable(
+                        ApiJson.fromString(line, ConflictExportLine.class).conflict())
+                .ifPresent(consumer));
     }
 
     private Summary streamExport(Consumer<String> lineConsumer) {

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.tools.ToolException;
+import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
 import io.twinsite.tools.load.WriteWindow;
 import io.twinsite.tools.scan.PartitionScan;
 import io.twinsite.tools.scan.SiteScanner;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +63,21 @@ public final class BackupRestorer {
     /** Describes the documents that the backup lacks. */
     public List<String> listDocumentOmissions() {
         return contents.listDocumentOmissions();
+    }
+
+    /** A backup that followed a site's loss or outage lacks records, so the earlier ones count too, back to a complete log. */
+    public ConflictRestorer createConflictRestorer(ApiClient client) throws IOException {
+        var sources = new ArrayList<>(List.of(contents));
+        for (int id : directory.listIds().reversed()) {
+            if (id < manifest.id() && !sources.getLast().conflicts().complete()) {
+                directory
+                        .findManifest(id)
+                        .map(Manifest::contents)
+                        .filter(earlier -> directory.isIntact(earlier.conflictFile(), /* readsContent= */ true))
+                        .ifPresent(sources::add);
+            }
+        }
+        return new ConflictRestorer(directory, sources, keyPrefix, client);
     }
 
     /** Verifies the checksum of every document file, and returns what {@link #restoreDocuments} would do. */

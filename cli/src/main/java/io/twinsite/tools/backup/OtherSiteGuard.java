@@ -175,7 +175,8 @@ public final class OtherSiteGuard {
 
     private boolean hasWriteInTransit(ContentWrite write) {
         List<SiteView> views = fetchViews(write.key(), write.mode() != ContentWrite.Mode.UPSERT);
-        return views.getLast().queuedWriteCount() > 0 || getTimestamp(views.getLast()) > getTimestamp(views.getFirst());
+        return views.getLast().countQueuedLocalWrites() > 0
+                || getTimestamp(views.getLast()) > getTimestamp(views.getFirst());
     }
 
     private static long getTimestamp(SiteView view) {
@@ -189,8 +190,7 @@ public final class OtherSiteGuard {
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_LOOKUPS,
                         key -> Optional.of(key)
-                                .filter(_ -> fetchViews(key, false).getLast().queuedWriteCount()
-                                        > countDeliveredWrites(key, requireNonNull(completionNanosByKey.get(key))))))
+                                .filter(_ -> hasQueuedLoser(key, requireNonNull(completionNanosByKey.get(key))))))
                 .flatMap(Optional::stream)
                 .toList();
         if (!keys.isEmpty()) {
@@ -202,6 +202,15 @@ public final class OtherSiteGuard {
                                     keys.size(),
                                     keys.stream().limit(MAX_LISTED_IDS).toList()));
         }
+    }
+
+    private boolean hasQueuedLoser(Key key, long completionNanos) {
+        SiteView view = fetchViews(key, false).getLast();
+        // An earlier release does not count the replicated writes.
+        return view.queuedWriteCount()
+                > (view.queuedReplicatedWriteCount() > 0
+                        ? view.queuedReplicatedWriteCount()
+                        : countDeliveredWrites(key, completionNanos));
     }
 
     /** Returns how many of the restore's writes to {@code key} are known to have reached the other site. */
@@ -274,9 +283,7 @@ public final class OtherSiteGuard {
     }
 
     private static boolean hasLostToRestore(ConflictJson conflict, Map<Key, Integer> bodyHashes) {
-        var key = new Key(Base64.getUrlDecoder()
-                .decode(conflict.id().substring(0, conflict.id().indexOf('.'))));
-        Integer bodyHash = bodyHashes.get(key);
+        Integer bodyHash = bodyHashes.get(ExportedConflicts.decodeKey(conflict));
         String winnerBody = conflict.winner().bodyBase64();
         return bodyHash != null
                 && (winnerBody == null

@@ -21,6 +21,7 @@ final class PartitionRestore {
     private RestoreReport.KeySample created = RestoreReport.KeySample.EMPTY;
     private RestoreReport.KeySample replaced = RestoreReport.KeySample.EMPTY;
     private RestoreReport.KeySample skipped = RestoreReport.KeySample.EMPTY;
+    private RestoreReport.KeySample oversized = RestoreReport.KeySample.EMPTY;
     private long identicalCount;
 
     /** A document whose change sequence exceeds {@code planSequence} is skipped, because no plan has announced it. */
@@ -54,7 +55,7 @@ final class PartitionRestore {
     }
 
     RestoreReport getReport() {
-        return new RestoreReport(created, replaced, skipped, identicalCount, join.getExtraCount());
+        return new RestoreReport(created, replaced, skipped, oversized, identicalCount, join.getExtraCount());
     }
 
     // Only a write without attributes or a condition succeeds without reading the lost document.
@@ -76,6 +77,10 @@ final class PartitionRestore {
 
     private void submitWrite(ContentWrite write) {
         writer.accept(write, outcome -> {
+            if (outcome.status() == WriteOutcome.Status.TOO_LARGE) {
+                oversized = oversized.withKey(write.key());
+                return;
+            }
             requireDefiniteOutcome(write.key(), outcome);
             if (outcome.status() == WriteOutcome.Status.REJECTED) {
                 skipped = skipped.withKey(write.key());

@@ -10,10 +10,19 @@ import java.util.stream.Stream;
  * @param created documents that are absent or deleted at the site
  * @param replaced documents whose body, flags or user attributes differ at the site, or that are lost there
  * @param skipped differing documents that changed after the plan, and were left as they are
+ * @param oversized documents whose attributes exceed the limit together with the site's local ones, and were left too
  * @param extraCount documents that only the site holds; a restore keeps them
  */
 public record RestoreReport(
-        KeySample created, KeySample replaced, KeySample skipped, long identicalCount, long extraCount) {
+        KeySample created,
+        KeySample replaced,
+        KeySample skipped,
+        KeySample oversized,
+        long identicalCount,
+        long extraCount) {
+    public static final RestoreReport EMPTY =
+            new RestoreReport(KeySample.EMPTY, KeySample.EMPTY, KeySample.EMPTY, KeySample.EMPTY, 0, 0);
+
     /** A number of documents, and the keys of a few. */
     public record KeySample(long count, List<String> firstKeys) {
         static final KeySample EMPTY = new KeySample(0, List.of());
@@ -40,6 +49,7 @@ public record RestoreReport(
                 created.withSample(other.created),
                 replaced.withSample(other.replaced),
                 skipped.withSample(other.skipped),
+                oversized.withSample(other.oversized),
                 identicalCount + other.identicalCount,
                 extraCount + other.extraCount);
     }

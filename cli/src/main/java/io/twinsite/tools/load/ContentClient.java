@@ -115,6 +115,7 @@ public final class ContentClient implements AutoCloseable {
         return new WriteOutcome(
                 switch (status) {
                     case KvStatus.EXISTS, KvStatus.NOT_FOUND -> WriteOutcome.Status.REJECTED;
+                    case KvStatus.TOO_LARGE -> WriteOutcome.Status.TOO_LARGE;
                     case KvStatus.AMBIGUOUS -> WriteOutcome.Status.AMBIGUOUS;
                     default -> WriteOutcome.Status.FAILED;
                 },
@@ -157,6 +158,7 @@ public final class ContentClient implements AutoCloseable {
     private static WriteOutcome.Status toStatus(ProblemCode code) {
         return switch (code) {
             case PRECONDITION_FAILED, LOST_TO_LOCK_HOLDER -> WriteOutcome.Status.REJECTED;
+            case TOO_LARGE -> WriteOutcome.Status.TOO_LARGE;
             case AMBIGUOUS -> WriteOutcome.Status.AMBIGUOUS;
             default -> WriteOutcome.Status.FAILED;
         };

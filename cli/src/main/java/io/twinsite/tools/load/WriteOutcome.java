@@ -10,6 +10,8 @@ public record WriteOutcome(Status status, String detail) {
         REJECTED,
         /** A retry was written or rejected, but the first attempt got no answer, and may take effect even later. */
         RETRIED,
+        /** The document would exceed a limit, as its attributes can together with the site's local ones. */
+        TOO_LARGE,
         AMBIGUOUS,
         FAILED
     }

@@ -40,6 +40,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,6 +112,44 @@ class BackupIT {
     }
 
     @Test
+    void restoreReplacesDocumentWhoseOwnWriteIsQueuedAtOtherSite() {
+        ApiClient west = CLUSTER.getClient("west");
+        String key = "queued-mistake";
+        CLUSTER.putDocument("east", key, "backed up");
+        createBackup();
+        CLUSTER.waitForDocument("west", key, "backed up");
+        var lock = west.fetchJson(ApiRequest.post(ApiPaths.LOCK, key).setParameter("ttl", "30s"), LockResult.class);
+        CLUSTER.putDocument("east", key, "mistake");
+
+        try {
+            runBackup("restore", "--site=east", "--key-prefix=" + key, "--yes").assertSuccess();
+        } finally {
+            west.fetchBytes(
+                    ApiRequest.delete(ApiPaths.LOCK, key).setHeader("Lock-Token", String.valueOf(lock.token())));
+        }
+        CLUSTER.assertDocument("east", key, "backed up");
+    }
+
+    @Test
+    void restoreContinuesAfterDocumentWithOversizedAttributes() {
+        List<Key> keys = IntStream.range(0, 20)
+                .mapToObj(index -> Key.of("oversized-" + index))
+                .toList();
+        String largeJson = '"' + "x".repeat(40_000) + '"';
+        keys.forEach(key -> CLUSTER.putDocument("east", key.toString(), "backed up"));
+        keys.forEach(key -> putAttribute(key, "user", largeJson));
+        createBackup();
+        keys.forEach(key -> CLUSTER.putDocument("east", key.toString(), "mistake"));
+        keys.subList(0, 12).forEach(key -> putAttribute(key, "_import", largeJson));
+
+        assertThat(runBackup("restore", "--site=east", "--key-prefix=oversized-", "--yes")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("skipped 12 documents whose attributes", "oversized-0");
+        keys.subList(12, 20).forEach(key -> CLUSTER.assertDocument("east", key.toString(), "backed up"));
+    }
+
+    @Test
     void restoreNamesConcurrentWriteThatLostToIt() {
         OtherSiteGuard guard = restoreDuringWriteAtWest("named");
 
@@ -153,6 +193,24 @@ class BackupIT {
     }
 
     @Test
+    void restoreWithEmptyPlanWaitsForMistakeInTransit() {
+        CLUSTER.putDocument("east", "lagging", "backed up");
+        createBackup();
+        CLUSTER.waitForDocument("west", "lagging", "backed up");
+        CLUSTER.runTwinsite("replication", "pause").assertSuccess();
+        CLUSTER.putDocument("west", "lagging", "mistake");
+        var resumption = CompletableFuture.runAsync(
+                () -> CLUSTER.runTwinsite("replication", "resume").assertSuccess(),
+                CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS));
+
+        CommandResult result = runBackup("restore", "--site=east", "--key-prefix=lagging", "--yes");
+        resumption.join();
+
+        // On a slow machine the mistake arrives before the plan, which then replaces it.
+        assertThat(result.stdout() + result.stderr()).containsAnyOf("skipped 1 documents", "replaced 1 from");
+    }
+
+    @Test
     void undoesMassDeleteAtBothSites() throws IOException {
         sendShipmentRequests("east", key -> KvRequest.ofUpsert(key, getShipmentBody(key)));
         CLUSTER.putDocument("east", "truck-1", "old");
@@ -193,11 +251,14 @@ class BackupIT {
         List<Key> keys = writeUnusualDocuments();
         CLUSTER.getLink().cutLink();
         CLUSTER.putDocument("east", "contested", "loser");
+        putAttribute(Key.of("contested"), "route", "{\"stop\":1.10}");
+        putAttribute(Key.of("contested"), "dock", "null");
         CLUSTER.putDocument("west", "contested", "winner");
         CLUSTER.getLink().healLink();
         CLUSTER.assertSitesIdentical();
         List<DocumentState> expectedStates = readDocuments("east", keys);
-        assertThat(createBackup().conflictCount()).isEqualTo(1);
+        String expectedConflicts = readConflicts();
+        assertThat(createBackup().conflictCount()).isEqualTo(3);
         String exportFile = directory.resolve("export.jsonl").toString();
         CLUSTER.runTwinsite("export", "--output", exportFile).assertSuccess();
         CLUSTER.runTwinsite("export", "--output", exportFile).assertExitCode(1);
@@ -219,6 +280,9 @@ class BackupIT {
         CLUSTER.assertSitesIdentical();
         assertThat(readDocuments("west", keys)).isEqualTo(expectedStates);
         CLUSTER.assertDocument("west", "contested", "winner");
+        assertThat(readConflicts()).isEqualTo(expectedConflicts);
+        assertThat(runBackup("restore", "--conflicts-only").assertSuccess().stdout())
+                .contains("Put back 0 conflict records");
         try (var conflicts = new ZstdInputStreamNoFinalizer(
                 Files.newInputStream(directory.resolve("backup-000001/conflicts.jsonl.zst")))) {
             assertThat(conflicts.readAllBytes())
@@ -231,8 +295,11 @@ class BackupIT {
         assertThat(readDocuments("east", keys)).isEqualTo(expectedStates);
 
         createBackup();
+        CLUSTER.runTwinsite("conflicts", "purge", "--site=west", "--until=" + Instant.now(), "--yes")
+                .assertSuccess();
         keys.forEach(key -> putAttribute(key, "stale", "1"));
         runBackup("restore", "--yes").assertSuccess();
+        assertThat(readConflicts()).doesNotContain("contested");
         assertThat(readDocuments("east", keys)).isEqualTo(expectedStates);
     }
 
@@ -249,6 +316,13 @@ class BackupIT {
             CLUSTER.assertSitesIdentical();
             return guard;
         }
+    }
+
+    /** Returns the records of the key {@code contested} without their detection times, which a restore renews. */
+    private static String readConflicts() {
+        var request = ApiRequest.get(ApiPaths.CONFLICTS).setParameter("key", "contested");
+        return new String(CLUSTER.getClient("east").fetchBytes(request), UTF_8)
+                .replaceAll("\"detected_at\":\"[^\"]*\"", "");
     }
 
     private BackupSummary createBackup() {

@@ -53,6 +53,9 @@ public final class ApiPaths {
     /** POST {@code ?until=&scope=} removes records detected before {@code until}; returns a {@link PurgeResult}. */
     public static final String CONFLICT_PURGE = CONFLICTS + "/purge";
 
+    /** POST with a backup's encoded records adds those that their sites' logs lack. */
+    public static final String CONFLICT_REINSERT = CONFLICTS + "/reinsert";
+
     /** POST with {@code dry_run=} and an optional {@code If-Match} returns a {@link ConflictRestoreResult}. */
     public static final String CONFLICT_RESTORE = CONFLICTS + "/{id}/restore";
 

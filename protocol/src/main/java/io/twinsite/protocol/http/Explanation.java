@@ -24,6 +24,7 @@ public record Explanation(
      * @param metadata null if the site holds neither a document nor a tombstone
      * @param writtenAt the version's timestamp as an RFC 3339 time
      * @param lockRemainingMillis 0 if no lock is held
+     * @param queuedReplicatedWriteCount those of the queued writes that came from the other site; 0 before release 0.3.0
      */
     public record SiteView(
             String site,
@@ -31,5 +32,11 @@ public record Explanation(
             @Nullable MetadataJson metadata,
             @Nullable String writtenAt,
             long lockRemainingMillis,
-            long queuedWriteCount) {}
+            long queuedWriteCount,
+            long queuedReplicatedWriteCount) {
+        /** Returns the number of queued writes that this site accepted. */
+        public long countQueuedLocalWrites() {
+            return queuedWriteCount - queuedReplicatedWriteCount;
+        }
+    }
 }

@@ -93,7 +93,8 @@ final class ExplainRoutes {
                         : JsonViews.formatTime(
                                 HybridClock.toEpochMillis(metadata.version().timestamp())),
                 state.lock().remainingMillis(),
-                state.lock().queuedLocalWrites() + state.lock().queuedReplicatedWrites());
+                state.lock().queuedLocalWrites() + state.lock().queuedReplicatedWrites(),
+                state.lock().queuedReplicatedWrites());
     }
 
     private static String summarizeSites(List<SiteView> sites) {

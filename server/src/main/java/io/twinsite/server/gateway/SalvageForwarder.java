@@ -2,20 +2,16 @@ package io.twinsite.server.gateway;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
-import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.salvage.WriteOrder;
-import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.node.PendingSalvageFile;
-import io.twinsite.shard.space.SpaceLevel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,31 +19,18 @@ import org.slf4j.LoggerFactory;
 public final class SalvageForwarder {
     private static final Logger LOG = LoggerFactory.getLogger(SalvageForwarder.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    private static final Policy POLICY = new Policy(Duration.ofMillis(200), Duration.ofSeconds(60), true);
     private static final int MAX_BATCH_ITEM_COUNT = 32;
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
     private final NodeServices services;
     private final LeaderRouter router;
-    private final LocalReplicas replicas;
-    private final Procedure<Key, Boolean> readyProcedure;
-    private final Procedure<Batch, Integer> reinsertProcedure;
+    private final ReinsertionGateway reinsertions;
     private final Map<PendingSalvageFile, Transfer> transfers = new HashMap<>();
-
-    record Batch(List<byte[]> items) {}
 
     public SalvageForwarder(NodeServices services, Gateways gateways) {
         this.services = services;
         this.router = gateways.router();
-        this.replicas = gateways.replicas();
-        readyProcedure = new Procedure<>(
-                services,
-                "salvage.ready",
-                Key.class,
-                Boolean.class,
-                key -> hasDiskSpace() && replicas.visitLeader(router.getPartition(key), Partition::canReinsertItems));
-        reinsertProcedure =
-                new Procedure<>(services, "salvage.reinsert", Batch.class, Integer.class, this::reinsertLocally);
+        this.reinsertions = gateways.reinsertions();
     }
 
     public void startForwarding() {
@@ -82,24 +65,6 @@ public final class SalvageForwarder {
         }
     }
 
-    private boolean hasDiskSpace() {
-        return services.storage().getDiskMonitor().getLevel() == SpaceLevel.AVAILABLE;
-    }
-
-    private int reinsertLocally(Batch batch) {
-        if (!hasDiskSpace()) {
-            return 0;
-        }
-        List<SalvagedItem> items =
-                batch.items().stream().map(SalvagedItem::decode).toList();
-        return Blocking.awaitResult(
-                replicas.visitLeader(router.getPartition(items.getFirst().getKey()), replica -> {
-                    var itemCount = new CompletableFuture<Integer>();
-                    replica.reinsertItems(items, itemCount::complete);
-                    return itemCount;
-                }));
-    }
-
     /** The progress of one file. After a restart it begins again, which changes no document twice. */
     private final class Transfer {
         private final PendingSalvageFile file;
@@ -117,9 +82,7 @@ public final class SalvageForwarder {
                 keys.add(item.getKey());
                 return false;
             });
-            return isEmpty
-                    || router.callLeader(
-                            router.getLocalSite(), keys.getFirst(), readyProcedure, keys.getFirst(), POLICY);
+            return isEmpty || reinsertions.isLocalLeaderReady(keys.getFirst());
         }
 
         /** Returns false if the leader has declined an item. */
@@ -145,10 +108,7 @@ public final class SalvageForwarder {
 
         private boolean sendBatch(List<SalvagedItem> batch) {
             while (!batch.isEmpty()) {
-                var argument =
-                        new Batch(batch.stream().map(SalvagedItem::encode).toList());
-                int itemCount = router.callLeader(
-                        router.getLocalSite(), batch.getFirst().getKey(), reinsertProcedure, argument, POLICY);
+                int itemCount = reinsertions.reinsertItems(router.getLocalSite(), batch);
                 if (itemCount == 0) {
                     return false;
                 }

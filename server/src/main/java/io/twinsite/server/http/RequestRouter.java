@@ -71,10 +71,8 @@ final class RequestRouter {
                 return invokeHandler(route, apiRequest);
             }
             String action = describeAction(principal.name(), request, clientAddress);
-            AUDIT_LOG.info(
-                    "started: {}, body={}",
-                    action,
-                    quoteText(new String(body, 0, Math.min(body.length, MAX_AUDITED_BODY_BYTES), UTF_8)));
+            int auditedBytes = route.takesDocuments() ? 0 : Math.min(body.length, MAX_AUDITED_BODY_BYTES);
+            AUDIT_LOG.info("started: {}, body={}", action, quoteText(new String(body, 0, auditedBytes, UTF_8)));
             ApiResponse response = invokeHandler(route, apiRequest);
             AUDIT_LOG.info("answered: {}, status={}", action, response.status().code());
             return response;

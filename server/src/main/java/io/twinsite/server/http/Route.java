@@ -36,6 +36,11 @@ public record Route(
         this(method, pathTemplate, permission, handler, List.of(queryParameters), DEFAULT_MAX_BODY_BYTES);
     }
 
+    /** Returns whether the body may hold documents, which must not reach a log. Only those need a higher limit. */
+    boolean takesDocuments() {
+        return maxBodyBytes > DEFAULT_MAX_BODY_BYTES;
+    }
+
     public Route withMaxBodyBytes(int newMaxBodyBytes) {
         return new Route(method, pathTemplate, permission, handler, queryParameters, newMaxBodyBytes);
     }

@@ -1,0 +1,158 @@
+package io.twinsite.tools.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Key;
+import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.protocol.http.ConflictFilter;
+import io.twinsite.protocol.http.ConflictJson;
+import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.protocol.scan.ScanKey;
+import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.api.ConflictQueries;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Puts back those of a backup's conflict records that the sites have neither kept nor purged. */
+public final class ConflictRestorer {
+    private static final int MAX_BATCH_RECORD_COUNT = 1000;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    private final BackupDirectory directory;
+    private final List<Manifest.Contents> sources;
+    private final @Nullable Key keyPrefix;
+    private final ApiClient client;
+    private final Set<RecordId> missingIds = new HashSet<>();
+    private final ByteWriter batch = new ByteWriter();
+    private int batchRecordCount;
+
+    /** {@code hasBody} distinguishes a record from one that has lost its loser's body. */
+    private record RecordId(String site, String id, boolean hasBody) {
+        static RecordId fromConflict(ConflictJson conflict, boolean hasBody) {
+            return new RecordId(conflict.lostAt(), conflict.id(), hasBody);
+        }
+
+        static RecordId fromConflict(ConflictJson conflict) {
+            return fromConflict(conflict, conflict.loser().bodyBase64() != null);
+        }
+    }
+
+    /** {@code sources} are the backups to read, newest first. */
+    ConflictRestorer(
+            BackupDirectory directory, List<Manifest.Contents> sources, @Nullable Key keyPrefix, ApiClient client) {
+        this.directory = directory;
+        this.sources = sources;
+        this.keyPrefix = keyPrefix;
+        this.client = client;
+    }
+
+    /** Compares the backup with both sites' logs. Returns false, and finds no record, if a leader is unreachable. */
+    public boolean planRestore() throws IOException {
+        sources.forEach(source -> directory.checkFile(source.conflictFile(), /* readsContent= */ true));
+        readRecords(conflict -> missingIds.add(RecordId.fromConflict(conflict)));
+        missingIds.removeIf(id -> !id.hasBody() && missingIds.contains(new RecordId(id.site(), id.id(), true)));
+        if (missingIds.isEmpty()) {
+            return true;
+        }
+        var filter = new ConflictFilter(
+                null, keyPrefix == null ? null : keyPrefix.toString(), null, null, null, /* allSites= */ true);
+        ConflictExportLine.Summary summary = new ConflictQueries(client, filter).scanReachableRecords(conflict -> {
+            missingIds.remove(RecordId.fromConflict(conflict));
+            missingIds.remove(RecordId.fromConflict(conflict, /* hasBody= */ false));
+        });
+        if (!summary.complete() && !summary.reachedAllPartitions()) {
+            missingIds.clear();
+            return false;
+        }
+        // A site that has lost its disks has forgotten its purges too.
+        var purgedRanges = new HashSet<>(summary.purgedRanges());
+        sources.forEach(source -> purgedRanges.addAll(source.conflicts().purgedRanges()));
+        if (!missingIds.isEmpty() && !purgedRanges.isEmpty()) {
+            readRecords(conflict -> {
+                if (wasPurged(conflict, purgedRanges)) {
+                    missingIds.remove(RecordId.fromConflict(conflict));
+                }
+            });
+        }
+        return true;
+    }
+
+    /** Returns the number of records that {@link #planRestore} found missing. */
+    public long getMissingCount() {
+        return missingIds.size();
+    }
+
+    /** Adds the missing records, and returns their number. A log ignores one that it already holds. */
+    public long restoreRecords() throws IOException {
+        long recordCount = missingIds.size();
+        if (!missingIds.isEmpty()) {
+            readRecords(conflict -> {
+                if (missingIds.remove(RecordId.fromConflict(conflict))) {
+                    addRecord(ExportedConflicts.toRecord(conflict));
+                }
+            });
+            sendBatch();
+        }
+        return recordCount;
+    }
+
+    private void addRecord(ConflictRecord conflict) {
+        if (batchRecordCount == MAX_BATCH_RECORD_COUNT
+                || batch.getSize() + conflict.getContentBytes() > MAX_BATCH_BYTES) {
+            sendBatch();
+        }
+        if (batchRecordCount++ == 0) {
+            batch.writeByte(PartitionPage.FORMAT_VERSION);
+        }
+        conflict.writeTo(batch);
+    }
+
+    private void sendBatch() {
+        if (batchRecordCount > 0) {
+            client.fetchBytes(ApiRequest.post(ApiPaths.CONFLICT_REINSERT).setBody(batch.toByteArray()));
+            batch.clear();
+            batchRecordCount = 0;
+        }
+    }
+
+    private void readRecords(Consumer<ConflictJson> consumer) throws IOException {
+        for (Manifest.Contents source : sources) {
+            readFile(source.conflictFile(), consumer);
+        }
+    }
+
+    private void readFile(BackupFile file, Consumer<ConflictJson> consumer) throws IOException {
+        try (var reader = new BufferedReader(new InputStreamReader(
+                new ZstdInputStreamNoFinalizer(Files.newInputStream(directory.getPath(file))), UTF_8))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                ConflictJson conflict =
+                        ApiJson.fromString(line, ConflictExportLine.class).conflict();
+                if (conflict != null && ScanKey.hasPrefix(ExportedConflicts.decodeKey(conflict), keyPrefix)) {
+                    consumer.accept(conflict);
+                }
+            }
+        }
+    }
+
+    private static boolean wasPurged(ConflictJson conflict, Set<ConflictExportLine.PurgedRange> ranges) {
+        Instant detectedAt = Instant.parse(conflict.detectedAt());
+        return ranges.stream()
+                .anyMatch(range -> range.site().equals(conflict.lostAt())
+                        && !detectedAt.isBefore(Instant.parse(range.since()))
+                        && detectedAt.isBefore(Instant.parse(range.until())));
+    }
+}

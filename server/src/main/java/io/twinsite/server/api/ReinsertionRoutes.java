@@ -1,0 +1,143 @@
+package io.twinsite.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.twinsite.model.AttributeRules;
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Content;
+import io.twinsite.model.Limits;
+import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.server.conflict.ConflictId;
+import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.gateway.Deadline;
+import io.twinsite.server.gateway.Gateways;
+import io.twinsite.server.http.ApiException;
+import io.twinsite.server.http.ApiRequest;
+import io.twinsite.server.http.ApiResponse;
+import io.twinsite.server.http.Route;
+import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.security.Permission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
+/** The endpoint that puts a backup's conflict records back into the logs that have lost them. */
+final class ReinsertionRoutes {
+    private static final int MAX_REQUEST_BYTES = 2 * (Limits.MAX_BODY_BYTES + Limits.MAX_ATTRIBUTE_BYTES) + 1024;
+    private static final int MAX_RECORD_COUNT = 1000;
+    private static final int MAX_CONCURRENT_CALLS = 64;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    private final NodeServices services;
+    private final Gateways gateways;
+
+    private record Destination(Site site, int partition) {}
+
+    ReinsertionRoutes(NodeServices services, Gateways gateways) {
+        this.services = services;
+        this.gateways = gateways;
+    }
+
+    List<Route> getRoutes() {
+        return List.of(
+                new Route(HttpMethod.POST, ApiPaths.CONFLICT_REINSERT, Permission.ADMINISTER, this::reinsertConflicts)
+                        .withMaxBodyBytes(MAX_REQUEST_BYTES));
+    }
+
+    private ApiResponse reinsertConflicts(ApiRequest request) {
+        var itemsByDestination = new HashMap<Destination, List<SalvagedItem>>();
+        for (ConflictRecord conflict : decodeRecords(request.body())) {
+            var destination =
+                    new Destination(conflict.lostAt(), gateways.router().getPartition(conflict.key()));
+            itemsByDestination
+                    .computeIfAbsent(destination, _ -> new ArrayList<>())
+                    .add(new SalvagedItem.Conflict(conflict));
+        }
+        ClusterVersion clusterVersion = services.storage().getClusterVersion();
+        if (!clusterVersion.isActive(ClusterVersion.V3)) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "conflict records can be put back from cluster version 3: cluster_version="
+                            + clusterVersion.getActiveVersion());
+        }
+        var deadline = Deadline.fromNow(RETRY_TIMEOUT);
+        Blocking.runConcurrently(
+                itemsByDestination.entrySet(),
+                MAX_CONCURRENT_CALLS,
+                entry -> sendItems(entry.getKey(), entry.getValue(), deadline));
+        return ApiResponse.ofStatus(HttpResponseStatus.NO_CONTENT);
+    }
+
+    private void sendItems(Destination destination, List<SalvagedItem> items, Deadline deadline) {
+        while (true) {
+            String cause = "the leader is merging, is overloaded, has a full disk or has not reached the other site";
+            try {
+                items.subList(0, gateways.reinsertions().reinsertItems(destination.site(), items))
+                        .clear();
+            } catch (ApiException failure) {
+                cause = failure.getDetail();
+            }
+            if (items.isEmpty()) {
+                return;
+            }
+            if (deadline.hasExpired()) {
+                throw new ApiException(
+                        ProblemCode.AMBIGUOUS,
+                        "only some records were put back, and the request can be repeated: site=%s, partition=%d; %s"
+                                .formatted(destination.site().getName(), destination.partition(), cause));
+            }
+            Blocking.sleepFor(RETRY_INTERVAL);
+        }
+    }
+
+    private static List<ConflictRecord> decodeRecords(byte[] body) {
+        var conflicts = new ArrayList<ConflictRecord>();
+        try {
+            for (ByteReader reader = PartitionPage.createVersionedReader(body); reader.hasRemaining(); ) {
+                if (conflicts.size() == MAX_RECORD_COUNT) {
+                    throw new MalformedDataException("too many records: limit=" + MAX_RECORD_COUNT);
+                }
+                conflicts.add(ConflictRecord.readFrom(reader));
+                validateRecord(conflicts.getLast());
+            }
+        } catch (MalformedDataException exception) {
+            throw ApiException.ofInvalidRequest("conflict records are invalid: " + exception.getMessage());
+        }
+        return conflicts;
+    }
+
+    // A listing embeds attributes and requests as JSON, and no purge removes a record whose body is pending.
+    private static void validateRecord(ConflictRecord conflict) {
+        boolean isValid = isValidContent(conflict.loserContent())
+                && isValidContent(conflict.winnerContent().content())
+                && conflict.loserVersion().timestamp() > 0
+                && conflict.bodyState() != ConflictRecord.BodyState.PENDING
+                && (conflict.bodyState() != ConflictRecord.BodyState.NOT_EVALUATED
+                        || AttributeRules.isValidJson(
+                                new String(conflict.loserContent().body(), UTF_8)));
+        if (!isValid) {
+            throw new MalformedDataException(
+                    "expected a positive timestamp, and complete, uncompressed contents with JSON user attributes: id="
+                            + ConflictId.fromRecord(conflict));
+        }
+    }
+
+    private static boolean isValidContent(Content content) {
+        return content.encoding() == Content.RAW
+                && content.userAttributes().toMap().entrySet().stream()
+                        .allMatch(attribute -> !Attributes.isLocalName(attribute.getKey())
+                                && AttributeRules.isValidJson(attribute.getValue()));
+    }
+}
