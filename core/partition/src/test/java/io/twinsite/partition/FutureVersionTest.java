@@ -16,6 +16,7 @@ import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -172,6 +173,32 @@ class FutureVersionTest {
         assertThat(east.putDocument(OTHER_KEY, "new").version().timestamp())
                 .as("timestamp of a new key")
                 .isLessThan(east.getContext().getWallNanos() + RETENTION.toNanos());
+    }
+
+    @Test
+    void ordersWritesToNewKeyByTimeAbovePurgeFloorInFuture() {
+        east.runFor(Duration.ofSeconds(1));
+        west.deleteDocument(KEY);
+        var tombstoneVersion = west.getMetadata(KEY).version();
+        new TestStream(west, east).deliverAll();
+        east.runFor(RETENTION.multipliedBy(2));
+        east.stepWallClocks(STEP.negated());
+        east.runFor(RETENTION);
+
+        east.putDocument(OTHER_KEY, "older");
+        var olderVersion = east.putDocument(OTHER_KEY, "older").version();
+        east.runFor(Duration.ofMillis(100));
+        var newerVersion = east.putDocument(KEY, "newer").version();
+        east.runFor(Duration.ofMillis(100));
+        long token = east.lockDocument(OTHER_KEY);
+        var holderVersion = east.executeRequest(Requests.createPut(OTHER_KEY, "holder", Condition.ofCas(token)))
+                .getWritten()
+                .version();
+
+        // The other site has the same floor, and so gives a write the same timestamp.
+        assertThat(List.of(tombstoneVersion, olderVersion, newerVersion, holderVersion))
+                .isSorted()
+                .doesNotHaveDuplicates();
     }
 
     private void runForWeek() {

@@ -14,6 +14,7 @@ import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * import also accept that of {@link #findCachedMetadata}.
  */
 public final class DocumentWriter {
+    /** Also the most that {@link #mapArrivalTimestamp} adds to the floor, in nanoseconds: about 32 s. */
+    private static final long MAX_ORDERED_DISTANCE_MILLIS = TimeUnit.DAYS.toMillis(366);
 
     private final LeaderState state;
     private final BooleanSupplier mayHaveLostCasValues;
@@ -108,6 +111,22 @@ public final class DocumentWriter {
         long timestamp = Math.max(arrivalTimestamp, getStoredTimestampFloor(current) + 1);
         restoreGap.recordReplay(timestamp);
         return timestamp;
+    }
+
+    /**
+     * Returns the timestamp for a write that arrived at {@code arrivalTimestamp}, unless the document's floor is higher.
+     * Above a purge floor that is in the future, the result still rises with the arrival time, by 1 per millisecond, so
+     * that the later of two sites' writes wins.
+     */
+    public long mapArrivalTimestamp(DocumentMetadata current, long arrivalTimestamp) {
+        long purgeFloor = state.getValue(HeaderField.PURGE_FLOOR);
+        long boundNanos = state.getContext().getSettings().clockSkewBound().toNanos();
+        if (!HybridClock.isBeyondBound(purgeFloor, arrivalTimestamp, boundNanos)
+                || getStoredTimestampFloor(current) < purgeFloor) {
+            return arrivalTimestamp;
+        }
+        long distanceMillis = TimeUnit.NANOSECONDS.toMillis(purgeFloor - arrivalTimestamp);
+        return purgeFloor + Math.max(0, MAX_ORDERED_DISTANCE_MILLIS - distanceMillis);
     }
 
     private long getStoredTimestampFloor(DocumentMetadata current) {

@@ -92,9 +92,10 @@ public final class LocalWriter {
         if (failure != null) {
             return failure;
         }
+        long mappedTimestamp = documents.mapArrivalTimestamp(current, arrivalTimestamp);
         long timestamp = isInherited
-                ? documents.issueReplayTimestamp(current, arrivalTimestamp)
-                : Math.max(arrivalTimestamp, documents.getTimestampFloor(current) + 1);
+                ? documents.issueReplayTimestamp(current, mappedTimestamp)
+                : Math.max(mappedTimestamp, documents.getTimestampFloor(current) + 1);
         if (write.update() instanceof Update.Edit edit) {
             return applyEdit(key, current, edit, write.condition(), timestamp);
         }

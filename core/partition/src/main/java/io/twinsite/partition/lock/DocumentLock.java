@@ -156,8 +156,9 @@ final class DocumentLock {
     Response applyHolderWrite(Update update) {
         var before = services.documents().getMetadata(key);
         long timestampFloor = Math.max(services.documents().getTimestampFloor(before), lockRecord.reservedTimestamp);
-        long timestamp =
-                Math.max(services.partitionClock().issueTimestamp(), timestampFloor + 1) + lockRecord.getQueueLength();
+        long arrivalTimestamp = services.documents()
+                .mapArrivalTimestamp(before, services.partitionClock().issueTimestamp());
+        long timestamp = Math.max(arrivalTimestamp, timestampFloor + 1) + lockRecord.getQueueLength();
         Consumer<Version> contentRetainer = queue.mayHoldEdit() ? loserBases.readLockedContent(before) : _ -> {};
         // For rule 6, the token counts as a CAS.
         var condition = update.keepsContent() && !before.deleted() ? Condition.ofCas(before.cas()) : Condition.NONE;
