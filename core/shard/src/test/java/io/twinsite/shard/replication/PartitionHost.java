@@ -218,6 +218,14 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         return getCas(key);
     }
 
+    /** Overwrites the change feed's ring, which survives restarts, with writes of more than 16 bytes each. */
+    void evictChanges() {
+        for (int index = 0; index < pair.storeSettings.changeFeedBytes() / 16; index++) {
+            writeDocument("filler", "filler");
+        }
+        pair.waitUntilConverged();
+    }
+
     long getCas(String key) {
         return getDocumentTable().getMetadata(Key.of(key)).cas();
     }

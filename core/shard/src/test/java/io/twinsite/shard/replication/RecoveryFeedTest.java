@@ -31,6 +31,7 @@ class RecoveryFeedTest {
         assertThat(readPage(cursor).changes()).extracting(Change::kind).containsExactly(Change.Kind.DELETE);
         assertThat(readPage(cursor).historyReplaced()).isFalse();
         east.failOver();
+        east.evictChanges();
         assertThat(readPage(cursor).omitsDeletes()).isTrue();
     }
 

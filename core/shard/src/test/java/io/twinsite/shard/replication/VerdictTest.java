@@ -34,6 +34,8 @@ class VerdictTest {
 
         east.restoreBackup(east.createBackup());
         pair.advanceTime(Duration.ofSeconds(5));
+        assertThat(findVerdict(replaced)).isEqualTo(Verdict.APPLIED);
+        east.evictChanges();
 
         assertThat(findVerdict(replaced)).isEqualTo(Verdict.NOT_RETAINED);
         assertThat(findVerdict(latest)).isEqualTo(Verdict.APPLIED);
