@@ -1,6 +1,7 @@
 package io.twinsite.tools.api;
 
 import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictFeedLine;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Follows the conflict feeds of some sites, and resumes at another node when a response ends or stalls. */
 public final class ConflictFollower {
@@ -22,14 +24,17 @@ public final class ConflictFollower {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
 
-    private final ClusterFile cluster;
+    private final Supplier<ClusterFile> clusterReader;
     private final ConflictCursors cursors;
     private final Consumer<ConflictFeedLine> consumer;
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private volatile ClusterFile cluster;
 
     /** {@code consumer} gets one line at a time, before its cursor is saved. */
-    public ConflictFollower(ClusterFile cluster, ConflictCursors cursors, Consumer<ConflictFeedLine> consumer) {
-        this.cluster = cluster;
+    public ConflictFollower(
+            Supplier<ClusterFile> clusterReader, ConflictCursors cursors, Consumer<ConflictFeedLine> consumer) {
+        this.clusterReader = clusterReader;
+        this.cluster = clusterReader.get();
         this.cursors = cursors;
         this.consumer = consumer;
     }
@@ -99,7 +104,17 @@ public final class ConflictFollower {
                 throw e;
             }
             Terminal.printDiagnostic("Reconnecting to %s: %s".formatted(site, e.getMessage()));
+            reloadCluster();
             return false;
+        }
+    }
+
+    /** The site's nodes may have been replaced since the last read. */
+    private void reloadCluster() {
+        try {
+            cluster = clusterReader.get();
+        } catch (ToolException | ConfigException e) {
+            Terminal.printDiagnostic("Keeping the previous list of nodes: " + e.getMessage());
         }
     }
 

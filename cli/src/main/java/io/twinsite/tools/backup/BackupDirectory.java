@@ -24,7 +24,7 @@ import java.util.Optional;
 /** A directory with one numbered subdirectory per backup. */
 public record BackupDirectory(Path root) {
     private static final String SUBDIRECTORY_PREFIX = "backup-";
-    private static final String MANIFEST_NAME = "manifest";
+    static final String MANIFEST_NAME = "manifest";
 
     private record FormatHeader(int formatVersion) {}
 

@@ -22,6 +22,11 @@ record Manifest(
     /** Covers the manifest, the partitions' checkpoints and the document files. */
     static final int FORMAT_VERSION = 1;
 
+    Manifest {
+        // Release 0.2.0 could finish a backup without having read any partition.
+        contents = contents == null || contents.partitions().isEmpty() ? null : contents;
+    }
+
     /** {@code partitions} is indexed by partition. */
     record Contents(
             String finishedAt,

@@ -2,6 +2,7 @@ package io.twinsite.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.files.Directories;
 import io.twinsite.protocol.config.Sites;
 import io.twinsite.protocol.config.Validation;
 import io.twinsite.protocol.http.ApiPaths;
@@ -26,6 +27,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -83,7 +85,7 @@ final class ConflictsCommand {
             @Mixin OutputOptions output)
             throws IOException, InterruptedException {
         var follower = new ConflictFollower(
-                clusterOptions.readClusterFile(), new ConflictCursors(cursorFile, !fromStart), line -> {
+                clusterOptions::readClusterFile, new ConflictCursors(cursorFile, !fromStart), line -> {
                     if (line.conflict() != null || line.gap() != null) {
                         output.printResult(line, ConflictPrinter::printFeedLine);
                     }
@@ -111,6 +113,13 @@ final class ConflictsCommand {
         try (var client = filter.connectToLogs(clusterOptions);
                 Writer writer = openWriter(file)) {
             summary = new ConflictQueries(client, filter.toFilter()).exportRecords(writer);
+        }
+        if (file != null) {
+            // A purge may follow, which makes this file the only copy.
+            try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                channel.force(true);
+            }
+            Directories.syncDirectory(file.toAbsolutePath().resolveSibling(""));
         }
         ConflictPrinter.printExportSummary(summary);
         if (!summary.complete()) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
 import io.twinsite.model.Key;
+import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.BulkLoader;
@@ -307,6 +309,20 @@ class BackupTest {
             assertThat(loadRecords(input.getBytes(UTF_8), new FakeSite(4)).error())
                     .isNull();
         }
+    }
+
+    @Test
+    void restoresLastBackupThatReadAnyPartition() throws IOException {
+        Manifest first = directory.readManifest(createBackup().id());
+        Manifest second = directory.readManifest(createBackup().id());
+        var json = (ObjectNode) ApiJson.MAPPER.valueToTree(second);
+        json.withObjectProperty("contents").putArray("partitions");
+        BackupDirectory.writeJson(directory.getPath(second.id(), BackupDirectory.MANIFEST_NAME), json);
+
+        assertThat(inspectBackup(second.id()).state()).isEqualTo(BackupSummary.State.UNFINISHED);
+        assertThat(inspectBackup(first.id()).state()).isEqualTo(BackupSummary.State.COMPLETE);
+        assertThat(restoreIntoEmptySite(null, 4)).isEqualTo(site.getBodies());
+        assertThat(restoreIntoEmptySite(createBackup().id(), 4)).isEqualTo(site.getBodies());
     }
 
     private BackupSummary createBackup() throws IOException {

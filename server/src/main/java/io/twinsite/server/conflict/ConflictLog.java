@@ -175,7 +175,7 @@ public final class ConflictLog {
     /** Returns null unless {@code reserver} accepts the size of the batch's contents. */
     private @Nullable ConflictBatch tryMergeBatch(
             ConflictQuery query, byte @Nullable [] cursor, int limit, int maxContentBytes, IntPredicate reserver) {
-        mergePermits.acquireUninterruptibly();
+        Blocking.acquireForClient(mergePermits, 1);
         try {
             List<Integer> partitions = selectPartitions(query.getFilter());
             var runs = Blocking.mapConcurrently(

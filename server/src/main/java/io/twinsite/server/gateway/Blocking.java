@@ -2,6 +2,7 @@ package io.twinsite.server.gateway;
 
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.http.ApiException;
+import io.twinsite.server.http.RequestCancellation;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -51,12 +52,25 @@ public final class Blocking {
         }
     }
 
+    /** Waits for the permits without a timeout. If {@link RequestCancellation} then applies, the next waiter gets them. */
+    public static void acquireForClient(Semaphore semaphore, int permitCount) {
+        semaphore.acquireUninterruptibly(permitCount);
+        try {
+            RequestCancellation.requireConnectedClient();
+        } catch (ApiException cancellation) {
+            semaphore.release(permitCount);
+            throw cancellation;
+        }
+    }
+
+    /** Also ends a polling loop by {@link RequestCancellation}. */
     public static void sleepFor(Duration duration) {
         try {
             Thread.sleep(duration);
         } catch (InterruptedException exception) {
             throw propagateInterrupt();
         }
+        RequestCancellation.requireConnectedClient();
     }
 
     /** Applies {@code function} to each input on its own virtual thread, and returns the results in order. */

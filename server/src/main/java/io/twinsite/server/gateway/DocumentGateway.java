@@ -122,7 +122,7 @@ public final class DocumentGateway {
 
     private ReadResult readWithReservation(Key key, int reservedBytes, CompletableFuture<?> responseWritten) {
         if (reservedBytes > 0) {
-            bodyPermits.acquireUninterruptibly(reservedBytes);
+            Blocking.acquireForClient(bodyPermits, reservedBytes);
         }
         try {
             var query = new ReadQuery(key, reservedBytes + MAX_UNRESERVED_BODY_BYTES);

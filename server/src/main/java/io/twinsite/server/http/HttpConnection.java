@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -213,7 +214,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Thread.startVirtualThread(() -> {
             boolean keepAlive = false;
             try {
-                keepAlive = writeResponse(request, responseSupplier.get().awaitFinalResponse());
+                ApiResponse response = request.method().equals(HttpMethod.GET)
+                        ? RequestCancellation.callCancellably(channel, responseSupplier)
+                        : responseSupplier.get();
+                keepAlive = writeResponse(request, response.awaitFinalResponse());
             } catch (RuntimeException exception) {
                 LOG.debug(
                         "HTTP response was truncated: {}",

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.config.Durations;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class Parameters {
 
     public <T> Optional<T> findValue(String name, Function<String, T> parser) {
         return Optional.ofNullable(bytesByName.get(name))
-                .map(bytes -> parseValue(name, new String(bytes.getBytes(ISO_8859_1), UTF_8), parser));
+                .map(bytes -> parseValue(name, decodeUtf8(name, bytes), parser));
     }
 
     public <T> T getValue(String name, Function<String, T> parser) {
@@ -109,5 +110,13 @@ public final class Parameters {
             throw ApiException.ofInvalidRequest("query parameter is repeated: name=" + name);
         }
         bytesByName.put(name, values.getFirst());
+    }
+
+    private static String decodeUtf8(String name, String bytes) {
+        try {
+            return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+        } catch (CharacterCodingException _) {
+            throw ApiException.ofInvalidRequest("parameter must be UTF-8: name=" + name);
+        }
     }
 }

@@ -9,12 +9,14 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiHeaders;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.Permission;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +51,8 @@ class HttpServerTest {
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final CompletableFuture<Long> streamedLineCount = new CompletableFuture<>();
+    private final CompletableFuture<Void> pollingStart = new CompletableFuture<>();
+    private final CompletableFuture<Void> pollingEnd = new CompletableFuture<>();
     private int port;
 
     @BeforeEach
@@ -84,6 +89,7 @@ class HttpServerTest {
             POST /keys/a | Accept: */* | 405 | allow: GET, PUT
             GET /keys/%zz | Accept: */* | 400 | URL is malformed
             GET /keys/ | Accept: */* | 400 | key_bytes=0, limit=250
+            GET /text/st%FCck | Accept: */* | 400 | parameter must be UTF-8: name=name
             GET /keys/a?limt=1 | Accept: */* | 400 | name=limt
             GET /keys/a | Origin: http://other.test | 403 | cross-origin
             GET /keys/a | Sec-Fetch-Site: same-site | 403 | cross-origin
@@ -151,8 +157,50 @@ class HttpServerTest {
         }
     }
 
+    @Test
+    void stopsPollingForClientThatHasDisconnected() throws IOException {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write(formatHead("GET /poll", Role.ADMIN).getBytes(ISO_8859_1));
+            pollingStart.join();
+            assertThat(pollingEnd).isNotDone();
+        }
+
+        assertThat(pollingEnd).succeedsWithin(Duration.ofSeconds(20));
+    }
+
+    @Test
+    void passesOnPermitOfClientThatHasDisconnected() {
+        var channel = new EmbeddedChannel();
+        var permits = new Semaphore(1);
+        channel.close().syncUninterruptibly();
+
+        assertThatThrownBy(() -> RequestCancellation.callCancellably(channel, () -> {
+                    Blocking.acquireForClient(permits, 1);
+                    return ApiResponse.ofJson(1);
+                }))
+                .hasMessageContaining("disconnected");
+        assertThat(permits.availablePermits()).isOne();
+    }
+
+    private ApiResponse pollForever() {
+        try {
+            while (true) {
+                Blocking.sleepFor(Duration.ofMillis(10));
+                pollingStart.complete(null);
+            }
+        } finally {
+            pollingEnd.complete(null);
+        }
+    }
+
     private void startServer(Duration transferTimeout) {
         List<Route> routes = List.of(
+                new Route(HttpMethod.GET, "/poll", Permission.READ, _ -> pollForever()),
+                new Route(
+                        HttpMethod.GET,
+                        "/text/{name}",
+                        Permission.READ,
+                        request -> ApiResponse.ofJson(request.parameters().getValue("name", List::of))),
                 new Route(
                         HttpMethod.GET,
                         "/line",
