@@ -103,7 +103,9 @@ public final class StatusRoutes {
 
     private ApiResponse listPartitions(ApiRequest request) {
         return ApiResponse.ofJson(new PartitionList(collector.collectReports(parseScope(request)).stream()
-                .filter(site -> !site.getNodeReports().isEmpty())
+                // Clients take the partition count from their own site's entries.
+                .filter(site -> site.getSite() == services.self().site()
+                        || !site.getNodeReports().isEmpty())
                 .flatMap(site -> site.summarizePartitions().stream())
                 .toList()));
     }
