@@ -340,7 +340,7 @@ paths:
           in: query
           description: A list such as 0-15,20, or led for those that this node leads. By default all.
           schema: { type: string }
-        - { name: kinds, in: query, description: "A list of put, delete, import and start. By default the first three.", schema: { type: string } }
+        - { name: kinds, in: query, description: "A list of put, delete, import and start. By default all.", schema: { type: string } }
         - name: cursor
           in: query
           description: >-
@@ -765,8 +765,8 @@ components:
         kind:
           enum: [put, delete, import, lost, start]
           description: >-
-            A lost line names a document whose metadata is lost. It has no version or cas, and only its key can be null.
-            A start line has only the cursor of a partition that starts at now.
+            A lost line names a document whose metadata is lost. It has no version or cas, and its key can be null.
+            A start line has a null key and the cursor of a partition that starts at now.
         coalesced:
           type: boolean
           description: The line is the document's state after changes that are no longer retained, which may be writes, imports or both.
