@@ -131,7 +131,7 @@ class ExpiredCursorIT {
             CLUSTER.getClient("east")
                     .fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "filler").setBody(body));
         }
-        Stream.of(EAST_NODES).forEach(name -> CLUSTER.getNode(name).kill());
+        Stream.of(EAST_NODES).forEach(CLUSTER::killAndDeleteChangeRing);
         CLUSTER.startNodes(EAST_NODES);
         CLUSTER.waitUntilHealthy();
     }

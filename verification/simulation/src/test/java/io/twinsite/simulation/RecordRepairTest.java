@@ -462,8 +462,16 @@ class RecordRepairTest {
 
     @ParameterizedTest
     @ValueSource(strings = {KEY_TEXT, BODY})
-    void scansPassLostDocumentAndNameIt(String target) {
+    void scansPassLostDocumentAndNameIt(String target) throws IOException {
         IntStream.range(0, 40).forEach(index -> scenario.putDocument(EAST, index));
+        scheduler.runFor(SETTLING_DURATION);
+        // Without its ring, the feed scans.
+        for (SimulatedNode node : eastNodes) {
+            var ringDisk = node.getDisks().engine().ringDisk();
+            for (String name : ringDisk.listFiles()) {
+                ringDisk.deleteFile(name);
+            }
+        }
         restartEast();
         var expectedKeys =
                 getLeader().listDocuments().stream().map(Document::key).toList();
