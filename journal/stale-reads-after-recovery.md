@@ -27,6 +27,9 @@ that has restarted applies nothing without a leader, so it adds the header diffe
 uncommitted entry there proves what this side once sent or acknowledged. Such a proof causes the refusals of a merge, and
 nothing durable: the handshake still decides. This adds two frame kinds to cluster version 3.
 
+An independent test found that this also refused reads after `site serve-empty`, which accepts the loss. Such a partition
+asks nothing.
+
 If no reachable replica there has seen the forgotten writes, or none answers within 3 s, the restore looks like a power loss.
 
 **Test.** `StaleReadTest`.

@@ -132,6 +132,25 @@ class StaleReadTest {
     }
 
     @Test
+    void servesEmptyOnRequestBesideLeaderlessSite() {
+        cluster.getNodes(Site.WEST).subList(0, 2).forEach(SimulatedNode::killProcess);
+        nodes.forEach(SimulatedNode::killProcess);
+        nodes.forEach(node -> node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings())));
+        nodes.forEach(SimulatedNode::startProcess);
+        scheduler.runFor(Duration.ofSeconds(10));
+
+        var leader = cluster.findLeader(group).orElseThrow();
+        leader.process()
+                .deliverInput(
+                        group.partition(),
+                        _ -> leader.partition().getOutboundStream().serveEmpty(() -> {}));
+        scheduler.runFor(Duration.ofSeconds(1));
+        writeVersion();
+
+        assertThat(scenario.sendRequest(Site.EAST, READ)).isInstanceOf(Response.Found.class);
+    }
+
+    @Test
     void waitsOneSecondAfterRestartWithoutLink() {
         scenario.cutLink();
         restartSite();

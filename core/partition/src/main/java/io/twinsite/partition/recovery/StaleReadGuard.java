@@ -35,6 +35,11 @@ public final class StaleReadGuard {
             ErrorCode.OVERLOADED,
             "the partition has lost recent writes and is merging with the other site; retry later");
 
+    private static final Response.Failure LOSS_REPORTED = new Response.Failure(
+            ErrorCode.OVERLOADED,
+            "the partition has lost recent writes, and waits for a leader at the other site, which holds them;"
+                    + " start that site's nodes, or run `twinsite cluster recover` there");
+
     private static final Response.Failure HANDSHAKE_PENDING = new Response.Failure(
             ErrorCode.OVERLOADED,
             "the partition has restarted and is comparing its position with the other site; retry later");
@@ -79,7 +84,7 @@ public final class StaleReadGuard {
             return false;
         }
         if (isStale) {
-            callback.accept(RECOVERING);
+            callback.accept(merge.isIncomplete() ? RECOVERING : LOSS_REPORTED);
         } else {
             var waiting =
                     new WaitingRequest(request, callback, state.getContext().getMonotonicNanos());

@@ -102,9 +102,9 @@ public final class OutboundStream {
         return isRebuilding;
     }
 
-    /** See {@link StaleReadGuard#needsPeerProgress}. */
+    /** See {@link StaleReadGuard#needsPeerProgress}. With {@link #serveEmpty}, an operator has accepted the loss. */
     public boolean needsPeerProgress() {
-        return staleReadGuard.needsPeerProgress();
+        return staleReadGuard.needsPeerProgress() && !identity.isServingAlone();
     }
 
     /** Stops answers from old documents if {@code progress} shows a loss. Only a handshake starts the merge. */

@@ -61,6 +61,33 @@ class RestoredQueueTest {
         assertThat(pair.describeConflicts()).containsExactlyInAnyOrder("RECOVERY stale-1", "RECOVERY stale-2");
     }
 
+    /** The replayed write counts upward from west's, which has beaten the holder's. */
+    @Test
+    @ExpectedFailure(messagePattern = "body after the restore")
+    void keepsWriteLostThatWasQueuedBehindFutureWriteOfOtherSite() {
+        pair.east.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        var responses = new ArrayList<Response>();
+        pair.east.getPartition().submit(new Request.Lock(KEY, 5000), responses::add);
+        pair.west.clockOffsetNanos = Duration.ofHours(1).toNanos();
+        pair.west.writeDocument("pallet", "future");
+        pair.advanceTime(Duration.ofSeconds(1));
+        pair.east.writeDocument("pallet", "stale");
+        pair.advanceTime(Duration.ofSeconds(1));
+        var backup = pair.east.createBackup();
+        var condition = Condition.ofCas(((Response.LockGranted) responses.getFirst()).token());
+        pair.east.submitRequest(new Request.Write(KEY, new Update.Delete(), condition));
+        pair.waitUntilConverged();
+        assertThat(pair.describeConflicts()).contains("LOCK_HOLDER stale");
+
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.west.readDocuments().get("pallet").body())
+                .as("body after the restore")
+                .isEqualTo("future");
+    }
+
     @Test
     void issuesNoForgottenVersionOrCasAfterInheritedWrites() {
         var backup = loseQueuedWritesToHolder(60);

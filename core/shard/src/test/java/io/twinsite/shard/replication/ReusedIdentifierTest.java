@@ -9,6 +9,7 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,6 +190,23 @@ class ReusedIdentifierTest {
         pair.waitUntilConverged();
 
         assertThat(restored.getCas("pallet")).isGreaterThan(forgottenCas);
+    }
+
+    /** No disk knows of the import, so the state equals that after a power loss. */
+    @Test
+    @ExpectedFailure(messagePattern = "CAS after the restore")
+    void keepsCasAboveImportDuringLinkOutage() {
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        var backup = restored.createBackup();
+        pair.setLinkStalled(true);
+        long forgottenCas = restored.importDocument("pallet");
+
+        restored.outgoingFrames.clear();
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(restored.getCas("pallet")).as("CAS after the restore").isGreaterThanOrEqualTo(forgottenCas);
     }
 
     @Test
