@@ -206,6 +206,24 @@ class ConflictApiIT {
     }
 
     @Test
+    void exportIsCompleteOnlyOnceUntilHasPassed() {
+        Instant until = Instant.now().plusSeconds(3);
+
+        assertThat(exportConflicts(Map.of("key", "none", "until", until.toString()))
+                        .getLast()
+                        .summary()
+                        .complete())
+                .isTrue();
+        assertThat(Instant.now()).isAfter(until);
+        assertThat(exportConflicts(Map.of(
+                                "key", "none", "until", until.plusSeconds(3600).toString()))
+                        .getLast()
+                        .summary()
+                        .notes())
+                .anyMatch(note -> note.startsWith("until is ahead"));
+    }
+
+    @Test
     void purgeIsAuditedDeclaredInExportsAndNeverTurnsLoserIntoApplied() {
         createConflicts(CLUSTER, List.of("export-purged", "export-kept"), "older", "newer");
         long loserTimestamp = listConflicts(west, Map.of("key", "export-purged"))

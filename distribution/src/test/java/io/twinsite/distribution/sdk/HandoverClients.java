@@ -76,6 +76,10 @@ final class HandoverClients implements AutoCloseable {
 
     /** Runs {@code handover}, which takes every leadership from {@code nodeName}, while writes wait behind locks. */
     void assertQueuedWritesAreAnswered(String nodeName, Runnable handover) {
+        assertQueuedWritesAreAnswered(nodeName, handover, () -> {});
+    }
+
+    void assertQueuedWritesAreAnswered(String nodeName, Runnable handover, Runnable checkWhileQueued) {
         Conditions.waitUntilAsserted(
                 () -> assertThat(countLeaderships(nodeName)).isPositive());
         List<LockedDocument> documents = IntStream.range(0, LOCK_COUNT)
@@ -87,6 +91,7 @@ final class HandoverClients implements AutoCloseable {
         var completion = CompletableFuture.runAsync(handover, Thread::startVirtualThread);
         Conditions.waitUntilAsserted(
                 () -> assertThat(countLeaderships(nodeName)).isZero());
+        checkWhileQueued.run();
         Polling.sleep(UNLOCK_DELAY);
         documents.forEach(this::unlockUnlessExpired);
 

@@ -28,7 +28,12 @@ class RollingRestartIT {
             for (int index = 0; index < shardCounts.size(); index++) {
                 String name = "east-" + (index + 1);
                 CLUSTER.runTwinsite("cluster", "ok-to-stop", name, "--wait=60s").assertSuccess();
-                clients.assertQueuedWritesAreAnswered(name, CLUSTER.getNode(name)::stop);
+                String nextName = "east-" + ((index + 1) % shardCounts.size() + 1);
+                clients.assertQueuedWritesAreAnswered(
+                        name,
+                        CLUSTER.getNode(name)::stop,
+                        () -> CLUSTER.runTwinsite("cluster", "ok-to-stop", nextName)
+                                .assertExitCode(1));
                 Path configFile = CLUSTER.getLocalCluster().getDirectory().resolve(name, "node.json");
                 ConfigFiles.write(configFile, NodeConfig.read(configFile).withShardCount(shardCounts.get(index)));
                 CLUSTER.startNodes(name);

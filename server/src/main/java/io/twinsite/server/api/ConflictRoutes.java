@@ -16,6 +16,7 @@ import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.conflict.ConflictQuery;
 import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
@@ -40,11 +41,18 @@ import java.util.stream.Stream;
 final class ConflictRoutes {
     private static final String[] FILTER_PARAMETERS = {"key", "key_prefix", "origin", "since", "until", "scope"};
 
+    /** Covers the differences between the times of one site's nodes. */
+    private static final long UNTIL_MARGIN_MILLIS = 1000;
+
+    private static final Duration MAX_UNTIL_WAIT = Duration.ofSeconds(15);
+
     private final Site localSite;
     private final ShardGroup shards;
     private final ConflictLog conflictLog;
+    private final Duration clockSkewBound;
 
-    ConflictRoutes(Site localSite, ShardGroup shards, ConflictLog conflictLog) {
+    ConflictRoutes(Site localSite, ShardGroup shards, ConflictLog conflictLog, Duration clockSkewBound) {
+        this.clockSkewBound = clockSkewBound;
         this.localSite = localSite;
         this.shards = shards;
         this.conflictLog = conflictLog;
@@ -113,6 +121,11 @@ final class ConflictRoutes {
 
     private ApiResponse exportConflicts(ApiRequest request) {
         ConflictQuery query = parseQuery(request.parameters(), this::readRunningMillis, "all", "site");
+        boolean isUntilPassed = request.parameters()
+                .findValue("until", TimeBound::parse)
+                .filter(until -> !(until instanceof TimeBound.Age))
+                .map(until -> waitUntilPassed(until.toEpochMillis(this::readRunningMillis)))
+                .orElse(true);
         return ApiResponse.ofJsonLines(stream -> {
             var countsByBodyState = new EnumMap<ConflictRecord.BodyState, Long>(ConflictRecord.BodyState.class);
             stream.runWithPadding(() -> conflictLog.scanConflicts(query, conflicts -> {
@@ -124,13 +137,34 @@ final class ConflictRoutes {
                     stream.flush();
                 }
             }));
-            stream.writeLine(new ConflictExportLine(null, summarizeExport(query, countsByBodyState)));
+            stream.writeLine(new ConflictExportLine(null, summarizeExport(query, countsByBodyState, isUntilPassed)));
         });
+    }
+
+    /**
+     * Returns whether no site can date a further record before {@code untilMillis}, after a short wait if that suffices.
+     * Otherwise a purge with the same bound could remove records that the export lacks.
+     */
+    private boolean waitUntilPassed(long untilMillis) {
+        var deadline = Deadline.fromNow(MAX_UNTIL_WAIT);
+        while (true) {
+            long slowerSiteMillis = readClockMillis(SiteClock::getPurgeNanos);
+            long passedMillis =
+                    (slowerSiteMillis == 0 ? readRunningMillis() - clockSkewBound.toMillis() : slowerSiteMillis)
+                            - UNTIL_MARGIN_MILLIS;
+            if (untilMillis <= passedMillis) {
+                return true;
+            }
+            if (deadline.hasExpired() || untilMillis > passedMillis + MAX_UNTIL_WAIT.toMillis()) {
+                return false;
+            }
+            Blocking.sleepFor(Duration.ofMillis(untilMillis - passedMillis));
+        }
     }
 
     // Purged ranges are read last, so that they include a purge that ran during the export.
     private ConflictExportLine.Summary summarizeExport(
-            ConflictQuery query, Map<ConflictRecord.BodyState, Long> countsByBodyState) {
+            ConflictQuery query, Map<ConflictRecord.BodyState, Long> countsByBodyState, boolean isUntilPassed) {
         var purgedRanges = new ArrayList<ConflictExportLine.PurgedRange>();
         for (Site site : query.getSites()) {
             conflictLog
@@ -147,6 +181,10 @@ final class ConflictRoutes {
             notes.add(
                     "losers' bodies have yet to cross the link; export again once the backlog has drained: pending_body_count="
                             + pendingBodyCount);
+        }
+        if (!isUntilPassed) {
+            notes.add(
+                    "until is ahead of a site's time, so further records can be detected before it; export again once it has passed");
         }
         return new ConflictExportLine.Summary(
                 notes.isEmpty(),

@@ -51,7 +51,12 @@ public final class HttpApi {
         routes.addAll(new VerdictRoutes(gateways.verdicts()).getRoutes());
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
         routes.addAll(new LossRoutes(services, router, replicas).getRoutes());
-        routes.addAll(new ConflictRoutes(site, services.shards(), conflictLog).getRoutes());
+        routes.addAll(new ConflictRoutes(
+                        site,
+                        services.shards(),
+                        conflictLog,
+                        services.config().tuning().clockSkewBound())
+                .getRoutes());
         routes.addAll(new ReinsertionRoutes(services, gateways).getRoutes());
         routes.addAll(new RestoreRoutes(services, documents, conflictLog).getRoutes());
         routes.addAll(

@@ -33,6 +33,10 @@ final class LeadershipDrain {
         }
     }
 
+    synchronized boolean isExiting() {
+        return isExiting;
+    }
+
     void drainBeforeExit(BooleanSupplier hasOpenRequests) {
         synchronized (this) {
             applyState(MemberState.LEAVING);

@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.MemberState;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
+import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.task.ConfigReload;
@@ -18,6 +19,7 @@ import io.twinsite.shard.placement.PlacementCoordinator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,6 +38,7 @@ public final class MembershipService {
     private static final Duration REMOVED_EXIT_DELAY = Duration.ofSeconds(10);
 
     private static final Duration LEAVING_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration EXIT_POLL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeServices services;
@@ -44,6 +47,7 @@ public final class MembershipService {
     private final ReplicaControl control;
     private final PlacementService placement;
     private final LeadershipDrain drain;
+    private final NodePoll<Boolean> exitPoll;
     private final HolderReportCollector holderReports;
     private SortedMap<NodeId, MemberTable.Entry> appliedEntries = Collections.emptySortedMap();
     private List<Member> appliedSeeds = List.of();
@@ -57,6 +61,8 @@ public final class MembershipService {
         control = new ReplicaControl(services);
         placement = new PlacementService(services, registry, control);
         drain = new LeadershipDrain(services.shards(), services.leaders());
+        exitPoll = NodePoll.register(
+                services, "membership.is_exiting", Boolean.class, EXIT_POLL_TIMEOUT, drain::isExiting);
         holderReports = new HolderReportCollector(services, registry, exchange, control, initialMemberships);
     }
 
@@ -79,7 +85,7 @@ public final class MembershipService {
                                         exchange,
                                         control,
                                         placement.getCoordinator(),
-                                        impairedNodes)
+                                        () -> addExitingNodes(impairedNodes.get()))
                                 .getRoutes().stream(),
                         new RecoveryRoutes(services, registry, control).getRoutes().stream())
                 .toList();
@@ -117,6 +123,18 @@ public final class MembershipService {
     /** Hands over the leaderships, and blocks until the accepted requests are answered. */
     public void drainBeforeExit(BooleanSupplier hasOpenRequests) {
         drain.drainBeforeExit(hasOpenRequests);
+    }
+
+    /** A node that has got SIGTERM still votes while it answers its last requests, for up to a minute. */
+    private Set<Integer> addExitingNodes(Set<Integer> impairedNodes) {
+        var nodes = new HashSet<>(impairedNodes);
+        exitPoll.collectReports(services.members().getNodeIds(services.self().site()))
+                .forEach((node, isExiting) -> {
+                    if (isExiting) {
+                        nodes.add(node.number());
+                    }
+                });
+        return nodes;
     }
 
     private void applyTable() {

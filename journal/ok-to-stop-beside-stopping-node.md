@@ -1,0 +1,7 @@
+# `ok-to-stop` counted a node that was stopping
+
+- **Found by** an independent reading of the operator's tools.
+- **Symptom.** While one node waited for queued writes after SIGTERM, the command approved the stop of a second.
+- **Cause.** A stopping node votes until it exits, and nothing told the other nodes that it would.
+- **Fix.** The check asks each node of the site, and excludes those that are stopping.
+- **Test.** `RollingRestartIT`.
