@@ -29,8 +29,8 @@ public final class Examples {
         return runNode(cluster, createCommand("node", "scanner.js", getClusterFilePath(cluster), "east", key, dock));
     }
 
-    static CommandResult runNodeSdkTests(TestCluster cluster) {
-        return runNode(cluster, createCommand("node", "--test", "sdk.test.js"));
+    static CommandResult runNodeSdkTests(TestCluster cluster, String fileName) {
+        return runNode(cluster, createCommand("node", "--test", fileName));
     }
 
     /** Returns the directory in which Node.js finds the SDK. The lock keeps concurrent test JVMs from reinstalling it. */

@@ -12,7 +12,7 @@ class NodeSdkIT {
 
     @Test
     void performsDocumentLockAndAttributeOperations() {
-        Examples.runNodeSdkTests(CLUSTER).assertSuccess();
+        Examples.runNodeSdkTests(CLUSTER, "sdk.test.js").assertSuccess();
     }
 
     @Test
