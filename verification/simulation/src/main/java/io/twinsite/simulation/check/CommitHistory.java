@@ -81,6 +81,18 @@ final class CommitHistory implements Invariant {
                             metadata.version(),
                             metadata.cas()));
         }
+        // A forced recovery also commits entries that no replica had applied.
+        for (long sequence = status.changeSequence(); sequence > 0; sequence--) {
+            var changes = leader.getQueries()
+                    .readChanges(ChangeCursor.ofSequence(sequence - 1), 1)
+                    .changes();
+            if (changes.isEmpty() || changes.getFirst().coalesced()) {
+                break;
+            }
+            getDocument(leader.group().site(), changes.getFirst().key())
+                    .getEarlierVersions()
+                    .add(changes.getFirst().version());
+        }
     }
 
     /**

@@ -5,15 +5,19 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.simulation.workload.Operation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Everything that one site committed for one key. */
 final class DocumentHistory {
     private final List<State> states = new ArrayList<>(List.of(new State(0, 0, Change.Kind.DELETE, Version.NONE, 0)));
     private final Map<Version, Mutation> streamedWrites = new LinkedHashMap<>();
+
+    private final Set<Version> earlierVersions = new HashSet<>();
 
     /** The document from {@code commitNanos}, when the first replica applied the change, until the next state. */
     record State(long commitNanos, long changeSequence, Change.Kind kind, Version version, long cas) {
@@ -30,6 +34,11 @@ final class DocumentHistory {
     /** Sets the state with which a branch starts after a disaster. */
     void setInitialState(State state) {
         states.set(0, state);
+    }
+
+    /** Returns the versions that preceded the initial state, as far as the change feed retained them. */
+    Set<Version> getEarlierVersions() {
+        return earlierVersions;
     }
 
     /** Returns this site's writes in stream order. */

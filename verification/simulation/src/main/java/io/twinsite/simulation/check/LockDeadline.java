@@ -15,6 +15,7 @@ import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Operation;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.PartitionStorage;
@@ -199,6 +200,7 @@ final class LockDeadline implements Invariant {
             // The timeouts of the known entries keep running, and each is read on its own when it expires.
             cluster.getScheduler().addCoverage("lock.damaged_reads", 1);
         }
+        timeouts.keySet().removeIf(entry -> isLostByDisaster(leader, entry.key()));
         timeouts.forEach((entry, timeout) -> {
             if (timeout.isExpired() && isQueued(leader, entry)) {
                 throw new Violation(
@@ -208,6 +210,14 @@ final class LockDeadline implements Invariant {
                         leader.getQueries().getLockStatus(entry.key()));
             }
         });
+    }
+
+    /** The queue of a document whose last copy a disaster has destroyed waits for an operator. */
+    private boolean isLostByDisaster(Replica leader, Key key) {
+        return !history.isIntact(leader.group())
+                && cluster.getNodes(leader.group().site()).stream().anyMatch(SimulatedNode::hadDamage)
+                && leader.getShard().getRecordRepairer().getStatus().lostDocuments().stream()
+                        .anyMatch(lost -> key.equals(lost.key()));
     }
 
     /** Orders the entries of {@code key} relative to a lock request, also between polls and without a leader. */

@@ -143,6 +143,7 @@ final class SurvivingWrites implements Invariant {
     /** Rule 9: an elided put is applied through a successor, if it beats what the successor replaced. */
     private static boolean isApplied(DocumentHistory target, Mutation write, List<Mutation> successors) {
         return target.findWriteIndex(write.version()) >= 0
+                || target.getEarlierVersions().contains(write.version())
                 || successors.stream()
                         .mapToInt(successor -> target.findWriteIndex(successor.version()))
                         .filter(index -> index > 0)
