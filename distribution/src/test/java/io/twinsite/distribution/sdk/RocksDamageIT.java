@@ -35,6 +35,9 @@ class RocksDamageIT {
     private static final int RANDOM_BYTES_PER_BODY = 96 << 10;
     private static final int SECTOR_BYTES = 512;
 
+    private static final int CONFLICT_COUNT = 16;
+    private static final int ZEROED_LOG_BYTES = 120 << 10;
+    private static final String LOG_PATTERN = ".*\\.log";
     private static final String BLOB_PATTERN = ".*\\.blob";
 
     @ParameterizedTest
@@ -48,7 +51,7 @@ class RocksDamageIT {
         for (int index = 0; index < NODES.size(); index++) {
             damageBacklogAndParity(NODES.get(index), findKey(prefix, index, 0));
             zeroSectorOfLargestFile(NODES.get(index), ".*\\.sst", 0);
-            zeroSectorOfLargestFile(NODES.get(index), ".*\\.log", 0.5);
+            zeroSectorOfLargestFile(NODES.get(index), LOG_PATTERN, 0.5);
             zeroSectorOfLargestFile(NODES.get(index), "MANIFEST-.*", 0.5);
         }
         CLUSTER.startNodes(NODES.toArray(String[]::new));
@@ -97,6 +100,45 @@ class RocksDamageIT {
             CLUSTER.waitForDocument("west", "unshipped-" + number, createBody(number));
         }
         CLUSTER.assertSitesIdentical();
+    }
+
+    @Test
+    void keepsConflictRecordsIfLogDamageExceedsParityOnEveryNode() throws IOException {
+        CLUSTER.getLink().cutLink();
+        for (int number = 0; number < CONFLICT_COUNT; number++) {
+            CLUSTER.putDocument("west", "conflict-" + number, createBody(number));
+            CLUSTER.putDocument("east", "conflict-" + number, "winner");
+        }
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+        Conditions.waitUntilAsserted(() -> assertThat(exportConflicts()).hasSize(CONFLICT_COUNT));
+        List<String> conflicts = exportConflicts();
+        Conditions.waitUntil(
+                "the records are in RocksDB's log",
+                () -> NODES.stream()
+                        .allMatch(node -> listFiles(node, LOG_PATTERN).stream()
+                                .anyMatch(file -> file.length() > 4 * ZEROED_LOG_BYTES)));
+        NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        for (String node : NODES) {
+            File file = Collections.max(listFiles(node, LOG_PATTERN), Comparator.comparingLong(File::length));
+            zeroBytes(file, ZEROED_LOG_BYTES, ZEROED_LOG_BYTES);
+        }
+
+        CLUSTER.startNodes(NODES.toArray(String[]::new));
+
+        for (String node : NODES) {
+            assertThat(getDataDirectory(node).resolve("quarantine")).doesNotExist();
+        }
+        Conditions.waitUntilAsserted(
+                () -> assertThat(exportConflicts()).containsExactlyInAnyOrderElementsOf(conflicts));
+    }
+
+    private static List<String> exportConflicts() {
+        return CLUSTER.runTwinsite("conflicts", "export", "--key-prefix=conflict-")
+                .stdout()
+                .lines()
+                .filter(line -> line.startsWith("{\"conflict\""))
+                .toList();
     }
 
     /** Writes enough for RocksDB to move the first documents' backlog into blob files. */
