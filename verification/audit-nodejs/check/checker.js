@@ -3,7 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import { CHANGE_FEED_CHECKS, findUnjustifiedExpirations } from "./change-feed.js";
 import { CONFLICT_CHECKS } from "./conflicts.js";
 import { CONVERGENCE_CHECKS } from "./convergence.js";
-import { splitByKey } from "./key-history.js";
+import { splitBeforeDataLoss, splitByKey } from "./key-history.js";
 import { LOCK_CHECKS } from "./locks.js";
 import { ORDERING_CHECKS } from "./ordering.js";
 
@@ -30,6 +30,11 @@ export function checkHistory(history) {
     })),
     ...Object.entries(CHECKS).flatMap(([promise, findViolations]) =>
       keyHistories.flatMap(findViolations).map((evidence) => ({ promise, evidence })),
+    ),
+    ...splitBeforeDataLoss(history).flatMap((keyHistory) =>
+      Object.entries(ORDERING_CHECKS).flatMap(([promise, findViolations]) =>
+        findViolations(keyHistory).map((evidence) => ({ promise, evidence })),
+      ),
     ),
   ];
 }

@@ -137,6 +137,17 @@ test("accepts a recovery's record of an applied write only if the write precedes
   }
 });
 
+test("checks the order of a site's answers from before its data loss", () => {
+  const promise = "P2: a CAS never decreases";
+  for (const site of /** @type {const} */ (["east", "west"])) {
+    const fixture = createFixture();
+    fixture.history.dataLoss = { site, time: 1e6 };
+    MUTATIONS_BY_PROMISE[promise](fixture);
+
+    assert.ok(checkHistory(fixture.history).some((violation) => violation.promise === promise));
+  }
+});
+
 for (const promise of ["probe", ...Object.keys(CHECKS)]) {
   test(`detects a violation of "${promise}"`, () => {
     const fixture = createFixture();

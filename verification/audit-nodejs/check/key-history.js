@@ -5,7 +5,27 @@ import { createHistory, getPartition, isWrite, LOCKED_CAS, parseVersion } from "
 /** @typedef {(history: History) => unknown[]} Check Takes one key's history, and returns the evidence of each violation. */
 
 /** @param {History} history */
-export function splitByKey(history) {
+export const splitByKey = (history) => groupByKey(history).map(discardLostState);
+
+/**
+ * Returns each key's history up to the data loss, in which the site that lost data is bound by its answers.
+ * @param {History} history
+ * @returns {History[]}
+ */
+export function splitBeforeDataLoss(history) {
+  const time = history.dataLoss?.time ?? -Infinity;
+  return groupByKey(history).map(({ operations, changes, faults }) => ({
+    ...createHistory(),
+    faults,
+    operations: operations
+      .filter((operation) => operation.end < time || (operation.start < time && isWrite(operation)))
+      .map((operation) => (operation.end < time ? operation : { ...operation, outcome: "ambiguous", cas: undefined })),
+    changes: changes.filter((change) => change.time < time),
+  }));
+}
+
+/** @param {History} history */
+function groupByKey(history) {
   const { faults, dataLoss, rebuiltSite, expirations, retentionMillis } = history;
   /** @type {Map<string, History>} */
   const histories = new Map();
@@ -23,7 +43,7 @@ export function splitByKey(history) {
       /** @type {unknown[]} */ (keyHistory[field]).push(item);
     }
   }
-  return [...histories.values()].map(inferVersions).map(discardLostState);
+  return [...histories.values()].map(inferVersions);
 }
 
 /**
