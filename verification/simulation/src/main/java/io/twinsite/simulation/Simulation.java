@@ -37,6 +37,9 @@ public final class Simulation {
     /** One seed in this many has planned handovers and no failures. A prime combines them with every profile. */
     private static final int PLANNED_RUN_PERIOD = 11;
 
+    /** One seed in this many starts its faults during the first boot. */
+    private static final int EARLY_FAULT_PERIOD = 7;
+
     private static final double DEGRADATION_TRIAL_PROBABILITY = 0.06;
 
     private final Scheduler scheduler;
@@ -45,6 +48,7 @@ public final class Simulation {
     private final Workload workload;
     private final FaultInjector faults;
     private final boolean isPlanned;
+    private final boolean hasEarlyFaults;
     private final Consumer<String> logger;
 
     /**
@@ -68,6 +72,7 @@ public final class Simulation {
                 scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite, profile.getDataScale()));
         cluster.setCpuSlowdownFactor(profile.getCpuSlowdownFactor());
         isPlanned = Math.floorMod(seed, PLANNED_RUN_PERIOD) == PLANNED_RUN_PERIOD - 1;
+        hasEarlyFaults = !isPlanned && Math.floorMod(seed, EARLY_FAULT_PERIOD) == EARLY_FAULT_PERIOD - 1;
         invariants = new Invariants(cluster);
         cluster.setApplyListener(invariants::onEntriesApplied);
         workload = new Workload(cluster, invariants);
@@ -113,7 +118,9 @@ public final class Simulation {
             workload.enableRetries();
         }
         workload.startRequests();
-        runFor(WARM_UP_DURATION);
+        if (!hasEarlyFaults || hasDegradationTrial) {
+            runFor(WARM_UP_DURATION);
+        }
         if (hasDegradationTrial) {
             runDegradationTrial();
         }
