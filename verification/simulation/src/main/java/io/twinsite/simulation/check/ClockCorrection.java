@@ -3,10 +3,14 @@ package io.twinsite.simulation.check;
 import io.twinsite.model.Document;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Response;
+import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.simulation.workload.Operation;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,11 +27,23 @@ final class ClockCorrection implements Invariant {
 
     private final SimulatedCluster cluster;
     private final CommitHistory history;
+    private final Set<GroupId> startedGroups = new HashSet<>();
     private long lastNodeFaultNanos;
+
+    /** A partition that has never had the right time cannot detect that both sites' clocks are ahead. */
+    private long initialOffsetNanos;
 
     ClockCorrection(SimulatedCluster cluster, CommitHistory history) {
         this.cluster = cluster;
         this.history = history;
+    }
+
+    @Override
+    public void onEntriesApplied(Replica replica) {
+        if (!startedGroups.contains(replica.group()) && replica.partition().isLeader()) {
+            startedGroups.add(replica.group());
+            initialOffsetNanos = getMaxCommonOffsetNanos();
+        }
     }
 
     @Override
@@ -54,10 +70,13 @@ final class ClockCorrection implements Invariant {
             return;
         }
         long boundNanos = cluster.getSettings().store().clockSkewBound().toNanos();
+        var previous = document.getStates().get(index - 1);
         long minTimestamp = SimulatedWallClock.toTrueWallNanos(operation.startNanos());
         long maxTimestamp = Math.max(
-                SimulatedWallClock.toTrueWallNanos(operation.endNanos()) + boundNanos,
-                document.getStates().get(index - 1).version().timestamp());
+                SimulatedWallClock.toTrueWallNanos(operation.endNanos())
+                        + boundNanos
+                        + (previous.isDeleted() ? initialOffsetNanos : 0),
+                previous.version().timestamp());
         long timestamp = written.version().timestamp();
         Violation.checkThat(
                 timestamp >= minTimestamp - TOLERANCE_NANOS && timestamp <= maxTimestamp + TOLERANCE_NANOS,

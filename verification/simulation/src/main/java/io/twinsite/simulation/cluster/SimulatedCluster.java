@@ -183,7 +183,11 @@ public final class SimulatedCluster {
             var partition = shard.findPartition(index);
             if (partition != null && observedIndexes.getOrDefault(partition, 0L) != partition.getAppliedIndex()) {
                 observedIndexes.put(partition, partition.getAppliedIndex());
-                applyListener.accept(new Replica(new GroupId(node.getId().site(), index), node, process, partition));
+                var replica = new Replica(new GroupId(node.getId().site(), index), node, process, partition);
+                if (!node.hasJoinedGroup(index) && !replica.getRaftStatus().isRecovering()) {
+                    node.recordJoinedGroup(index);
+                }
+                applyListener.accept(replica);
             }
         }
     }

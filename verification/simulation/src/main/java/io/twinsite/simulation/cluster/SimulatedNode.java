@@ -7,6 +7,7 @@ import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class SimulatedNode {
     private final SimulatedVolume volume = new SimulatedVolume(this);
     private final SimulatedWallClock wallClock;
     private final SimulatedSalvageStore salvage;
+    private final BitSet joinedPartitions = new BitSet();
     private NodeDisks disks;
     private @Nullable NodeProcess process;
     private @Nullable Long monotonicOriginNanos;
@@ -84,6 +86,15 @@ public final class SimulatedNode {
     /** Returns when a fault last replaced or damaged the disks, or 0. */
     public long getLastDataLossNanos() {
         return lastDataLossNanos;
+    }
+
+    /** Returns whether the node has ever applied an entry of {@code partition} as a full replica, on any disk. */
+    public boolean hasJoinedGroup(int partition) {
+        return joinedPartitions.get(partition);
+    }
+
+    void recordJoinedGroup(int partition) {
+        joinedPartitions.set(partition);
     }
 
     public boolean hadDamage() {

@@ -21,15 +21,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Acts as the operator, after the faults have ended, in the two cases of damage that no node may decide by itself. */
+/** Acts as the operator, after the faults have ended, in the cases of damage that no node may decide by itself. */
 record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListener) {
     private static final Duration INSPECTION_INTERVAL = Duration.ofSeconds(8);
 
     void scheduleInspection() {
         cluster.getScheduler().scheduleAfter(INSPECTION_INTERVAL.toNanos(), () -> {
             for (Site site : Site.values()) {
-                RecoveryPlanner.planRecovery(cluster.collectReplicas(site), node -> "rack-" + node)
-                        .forEach(order -> recoverIfCommitIsUndecidable(site, order));
+                RecoveryPlanner.planRecovery(cluster.collectReplicas(site), node -> "rack-" + node).stream()
+                        .filter(order -> isCommitUndecidable(site, order) || isLossDuringFirstBoot(site, order))
+                        .forEach(order -> forceRecovery(site, order));
             }
             cluster.getGroups().forEach(group -> cluster.findLeader(group).ifPresent(this::acceptLosses));
             scheduleInspection();
@@ -37,14 +38,14 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
     }
 
     /** Restarted voters wait for the entries of a damaged log, because their disks may be old. */
-    private void recoverIfCommitIsUndecidable(Site site, PlacementOrder order) {
+    private boolean isCommitUndecidable(Site site, PlacementOrder order) {
         List<Replica> replicas = cluster.listReplicas(new GroupId(site, order.partition()));
         boolean hasDamagedLog = replicas.stream()
                 .anyMatch(replica ->
                         replica.node().getDisks().hasFlippedBit() && isBlockedBy(replica, BlockedCause.DATA_DAMAGED));
         if (!hasDamagedLog
                 || replicas.stream().noneMatch(replica -> isBlockedBy(replica, BlockedCause.LOG_INCOMPLETE))) {
-            return;
+            return false;
         }
         // No fault here makes a second disk old. A recovery that would drop an entry known to be committed must fail
         // the run.
@@ -56,9 +57,22 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
         if (replicas.stream()
                 .anyMatch(replica -> replica.node().getId().number() == order.node()
                         && replica.getRaftStatus().lastIndex() < commitIndex)) {
-            return;
+            return false;
         }
         cluster.getScheduler().addCoverage("recovery.undecidable_commits", 1);
+        return true;
+    }
+
+    /** A voter that has never joined its group looks like a second lost disk, beside which the third may be stale. */
+    private boolean isLossDuringFirstBoot(Site site, PlacementOrder order) {
+        List<Replica> replicas = cluster.listReplicas(new GroupId(site, order.partition()));
+        return replicas.stream().anyMatch(replica -> replica.node().getLastDataLossNanos() > 0)
+                && replicas.stream()
+                        .anyMatch(replica -> isBlockedBy(replica, BlockedCause.MAJORITY_LOST)
+                                && !replica.node().hasJoinedGroup(order.partition()));
+    }
+
+    private void forceRecovery(Site site, PlacementOrder order) {
         disasterListener.accept(new Disaster(List.of(new GroupId(site, order.partition())), Disaster.Kind.PARTIAL));
         cluster.executeOrder(site, order);
     }
