@@ -1,9 +1,17 @@
-# One forced recovery switched off a site's checkers
+# A disaster switched off the simulator's checkers
 
-**Found by** a review of the changes to fault tests. After a forced recovery or a rebuild of one partition, and as soon as
-two nodes were stopped, the simulator's safety checkers skipped the whole site, and `ExactlyOneVerdict` both sites.
+**Found by** a review of the changes to fault tests.
 
-**Fix.** A disaster now names its partitions, and stopped nodes are none until a recovery is forced. `RaftSafety` stays on
-everywhere, per history and recovery epoch.
+**Symptom.** After a forced recovery or a rebuild of one partition, and as soon as two nodes were stopped, the safety checkers
+skipped the whole site, and `ExactlyOneVerdict` both sites. No random run reinserted a salvaged write.
 
-**Not fixed.** Linearizability, locks and write outcomes are still unchecked in a partition that has gone backward.
+**Cause.** The checkers compare responses with one recorded history, and a partition that goes backward has several.
+
+**Fix.** A disaster names its partitions. There, `RecoveredBranches` starts a new history from the first leader of each history
+ID and recovery epoch, and checks each response against the branch that gave it. `SurvivingWrites` requires a verdict for
+every write that a member's untouched disk holds. `LockDeadline` and `RaftSafety` stay on.
+
+**Limits.** A write of an abandoned branch is exempt once any disk of the site is lost or damaged after the disaster that
+ended the branch. A disk that was ever damaged counts as holding nothing. Versions may fall during a rebuild.
+
+**Test.** `SimulationTest` requires that the new checks ran.

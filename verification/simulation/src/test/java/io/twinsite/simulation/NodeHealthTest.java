@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeHealthTest {
     private static final NodeId EAST_2 = new NodeId(Site.EAST, 2);
@@ -46,6 +47,18 @@ class NodeHealthTest {
         DegradationTrial trial = createTrial(kind.getExpectedReason());
 
         trial.checkReaction(injectFault(kind));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 44})
+    void movesNoLeadershipForSyncDelayOfHealthyVirtualDisk(int delayMillis) {
+        writeContinuously(scenario, 0);
+        DegradationTrial trial = createTrial(null);
+
+        node.getProcess().setSyncDelay(Duration.ofMillis(delayMillis));
+
+        trial.checkReaction(() -> node.getProcess().setSyncDelay(Duration.ZERO));
+        assertThat(isHealthy(node)).isTrue();
     }
 
     @Test
