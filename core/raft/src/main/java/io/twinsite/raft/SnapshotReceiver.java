@@ -19,6 +19,10 @@ final class SnapshotReceiver {
 
         long receivedChunkCount;
 
+        /** The leader whose latest chunk is not yet acknowledged, because the host could not store the next one. */
+        @Nullable
+        Peer waitingLeader;
+
         /** Null until earlier writes are durable, because one of them may still clear the state machine. */
         @Nullable
         SnapshotImport target;
@@ -116,11 +120,26 @@ final class SnapshotReceiver {
             }
         }
         lastProgress = new SnapshotProgress(chunk.snapshotId(), current.receivedChunkCount);
-        replica.send(leader, lastProgress);
+        current.waitingLeader = leader;
+        acknowledgeChunk(current);
+    }
+
+    /** {@link StorageBackpressure} would drop an early chunk, which the leader repeats only after an election timeout. */
+    private void acknowledgeChunk(Transfer current) {
+        if (current.waitingLeader != null
+                && (!current.equals(transfer) || shard.host.canImportSnapshot(replica.groupId))) {
+            replica.send(
+                    current.waitingLeader,
+                    new SnapshotProgress(current.offer.snapshotId(), current.receivedChunkCount));
+            current.waitingLeader = null;
+        }
     }
 
     /** Aborts a stalled import, and returns whether one is still running. */
     boolean tick() {
+        if (transfer != null && transfer.term == replica.getTerm()) {
+            acknowledgeChunk(transfer);
+        }
         if (transfer != null && shard.getNowMillis() - lastProgressMillis >= shard.settings.getStallTimeoutMillis()) {
             abortImport();
         }
