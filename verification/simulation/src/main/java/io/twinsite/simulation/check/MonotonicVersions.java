@@ -11,14 +11,7 @@ record MonotonicVersions(CommitHistory history) implements Invariant {
             for (int index = 1; index < states.size(); index++) {
                 var previous = states.get(index - 1);
                 var state = states.get(index);
-                // Known defect: a rebuild that removes a document does not raise the CAS floor.
-                boolean followsRebuild = previous.isDeleted() && history.mayBeRebuilt(id, previous.commitNanos());
-                Violation.checkThat(
-                        state.cas() > previous.cas() || followsRebuild,
-                        "P2: a CAS did not increase",
-                        id,
-                        previous,
-                        state);
+                Violation.checkThat(state.cas() > previous.cas(), "P2: a CAS did not increase", id, previous, state);
                 if (history.mayBeRebuilt(id, state.commitNanos())) {
                     continue;
                 }
