@@ -217,7 +217,7 @@ final class LockDeadline implements Invariant {
         return !history.isIntact(leader.group())
                 && cluster.getNodes(leader.group().site()).stream().anyMatch(SimulatedNode::hadDamage)
                 && leader.getShard().getRecordRepairer().getStatus().lostDocuments().stream()
-                        .anyMatch(lost -> key.equals(lost.key()));
+                        .anyMatch(lost -> Objects.equals(key, lost.key()));
     }
 
     /** Orders the entries of {@code key} relative to a lock request, also between polls and without a leader. */
