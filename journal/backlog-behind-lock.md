@@ -8,7 +8,7 @@ Queues take turns, so a long one delays a short one little. Short queues now hav
 Still open: such a backlog can miss the 10 s deadline, and local writes that join a long queue are refused meanwhile. Holding it back in the stream
 would delay the partition's other keys instead.
 
-Tests: `QueueAdmissionTest.admitsShortQueueBesideBacklogOfAnySize`, and `admitsLocalWriteBehindBacklogOfSmallWrites`, which is expected to fail.
+Tests: `QueueAdmissionTest.admitsShortQueueBesideBacklogOfAnySize`, and `admitsLocalWriteBehindReplicatedBacklog`, which is expected to fail.
 
 ## Why it stays open
 

@@ -1,4 +1,4 @@
-# Large replicated writes behind a lock landed late
+# Large replicated writes behind a lock land late
 
 **Found by** an independent test of locks, without any fault.
 
@@ -6,10 +6,8 @@
 
 **Cause.** The drain logs each body again, so it is only about as fast as the arrival, and replicated writes cannot be refused.
 
-**Fix.** From cluster version 3, once a shard's queues hold 3 s of work, the target asks the source to keep each deferred body of 4 KiB or more. If the next entry of the queue replaces that write, its body is dropped, and it drains as an [elided write](backlog-elision.md). A lock request between the two prevents that.
+**Tried and undone.** Beyond 3 s of queued work, the target asked the source to keep each large body, and dropped its own copy once the next entry replaced it. That queue drained in time, as [elided writes](backlog-elision.md). But a second independent test found losers without their bodies, when the source exceeded its disk budget or lost its disks, and winners without a line in the change feed. That is worse than a delay.
 
-**Cost.** Such a loser's body crosses the link twice, and is pending until then. Such a winner has no line in the target's change feed.
+**Still open.** A fix must keep the body at the target, and let a conflict record or a document refer to the queued copy instead of logging it again.
 
-**Still open.** One large write to each of many locked documents has no successor, and [very many small writes](backlog-behind-lock.md) gain nothing.
-
-**Tests.** `QueueElisionTest`, `QueueAdmissionTest.admitsLocalWriteBehindReplicatedBacklog`, `keepsBodyOfReplicatedWriteThatQueuedLockReads`.
+**Test.** `QueueAdmissionTest.admitsLocalWriteBehindReplicatedBacklog` is expected to fail.

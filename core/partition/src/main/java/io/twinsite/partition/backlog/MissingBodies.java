@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Tracks the elided writes whose bodies the source must keep: those that lost, and those that await their verdict. */
 public final class MissingBodies {
     private static final long NOT_SCANNED = -1;
-    private static final int MIN_ELIDABLE_BYTES = 4 << 10;
 
     private final LeaderState state;
     private final AppliedState committed;
@@ -59,11 +58,6 @@ public final class MissingBodies {
         this.state = state;
         this.committed = state.getCommitted();
         this.conflicts = conflicts;
-    }
-
-    /** Returns whether a queue drains much sooner without the body of {@code write}. */
-    public static boolean isElidableInQueue(Mutation write) {
-        return write.kind() == Mutation.Kind.PUT && write.getSizeBytes() >= MIN_ELIDABLE_BYTES;
     }
 
     /** Keeps the body of {@code write} at the source until its deferred verdict. */

@@ -197,12 +197,8 @@ final class DocumentLock {
         return refusal;
     }
 
-    void deferMutation(Mutation mutation, boolean isElidable) {
-        // A lock between two writes reads the first one's body.
-        if (queuedLock == null || queuedLock.position() < lockRecord.tailPosition) {
-            queue.elideTailIfReplacedBy(mutation);
-        }
-        queue.addMutation(mutation, isElidable);
+    void deferMutation(Mutation mutation) {
+        queue.addMutation(mutation);
         saveRecord();
         startDrainIfUnlocked();
     }

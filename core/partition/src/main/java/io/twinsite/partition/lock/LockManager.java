@@ -138,9 +138,9 @@ public final class LockManager {
         return new Response.Unlocked();
     }
 
-    /** Queues a replicated write or purge marker. No limit applies. {@code isElidable} says that the source keeps its body. */
-    public void deferMutation(Mutation mutation, boolean isElidable) {
-        getOrCreateLock(mutation.key()).deferMutation(mutation, isElidable);
+    /** Queues a replicated write or purge marker. No limit applies. */
+    public void deferMutation(Mutation mutation) {
+        getOrCreateLock(mutation.key()).deferMutation(mutation);
         state.getContext().countEvent(StoreCounter.DEFERRED_REPLICATED_WRITES);
     }
 

@@ -38,7 +38,7 @@ final class WriteQueue {
     private final QueueWaiters waiters;
     private final RewriteCosts rewriteCosts;
 
-    /** The encoded entries from the head on. No entry changes during a batch. */
+    /** The encoded entries from the head on. An entry never changes while it is queued. */
     private final ArrayDeque<byte[]> readAheadValues = new ArrayDeque<>(0);
 
     /** The decoded head, once {@link #tryReadHead} has read it in this batch. */
@@ -46,11 +46,6 @@ final class WriteQueue {
 
     /** No entry at this position or later needs the document's content. */
     private long editEndPosition;
-
-    private @Nullable ElidableTail elidableTail;
-
-    /** The last entry without its body, and its size with it. */
-    private record ElidableTail(Mutation elided, int encodedBytes) {}
 
     /** A removed entry; {@code replyAddress} is null if no client waits for it. */
     record Head(
@@ -117,29 +112,9 @@ final class WriteQueue {
         return null;
     }
 
-    void addMutation(Mutation mutation, boolean isElidable) {
+    void addMutation(Mutation mutation) {
         var write = new DeferredWrite.Replicated(mutation);
-        byte[] value = DeferredWriteCodec.encodeValue(write);
-        appendWrite(write, value, 0);
-        if (isElidable) {
-            elidableTail = new ElidableTail(mutation.withoutBody(Mutation.Kind.ELIDED), value.length);
-        }
-    }
-
-    /** Drops the last entry's body if the source keeps it, and {@code successor} wins whenever that entry does (rule 9). */
-    void elideTailIfReplacedBy(Mutation successor) {
-        var tail = elidableTail;
-        if (tail == null
-                || lockRecord.getQueueLength() == 0
-                || !(successor.kind() == Mutation.Kind.PUT || successor.kind() == Mutation.Kind.DELETE)
-                || !successor.version().isNewerThan(tail.elided().version())) {
-            return;
-        }
-        long oldDrainNanos = estimateDrainNanos();
-        byte[] value = DeferredWriteCodec.encodeValue(new DeferredWrite.Replicated(tail.elided()));
-        state.putRecord(Table.QUEUES, DeferredWriteCodec.encodeKey(key, lockRecord.tailPosition - 1), value);
-        lockRecord.queuedBytes += value.length - tail.encodedBytes();
-        resourceLimits.getDrainBudget().updateQueue(oldDrainNanos, estimateDrainNanos());
+        appendWrite(write, DeferredWriteCodec.encodeValue(write), 0);
     }
 
     QueueWaiters getWaiters() {
@@ -191,7 +166,6 @@ final class WriteQueue {
     private void appendWrite(DeferredWrite write, byte[] value, int rewriteBytes) {
         long oldDrainNanos = estimateDrainNanos();
         long position = lockRecord.tailPosition++;
-        elidableTail = null;
         if (write.isDelete()) {
             lockRecord.deleteEndPosition = lockRecord.tailPosition;
         }
@@ -226,7 +200,7 @@ final class WriteQueue {
         byte[] endKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition + maxCount);
         var table = state.getCommitted().getTable(Table.QUEUES);
         for (var row : table.scanRecords(expectedKey, endKey, (int) maxCount, MAX_READ_AHEAD_BYTES)) {
-            if (!Arrays.equals(row.key(), expectedKey) || state.isRecordPending(Table.QUEUES, expectedKey)) {
+            if (!Arrays.equals(row.key(), expectedKey)) {
                 return;
             }
             readAheadValues.add(row.value());

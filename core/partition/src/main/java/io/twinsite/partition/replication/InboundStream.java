@@ -1,6 +1,5 @@
 package io.twinsite.partition.replication;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -204,11 +203,10 @@ public final class InboundStream {
     public void deferMutation(Mutation mutation) {
         if (!isReplayed(mutation)) {
             advanceCheckpoint(mutation);
-            boolean isElidable = isElidableInQueue(mutation);
-            if (mutation.kind() == Mutation.Kind.ELIDED || isElidable) {
+            if (mutation.kind() == Mutation.Kind.ELIDED) {
                 getMissingBodies().addDeferredWrite(mutation);
             }
-            locks.deferMutation(mutation, isElidable);
+            locks.deferMutation(mutation);
         }
     }
 
@@ -227,7 +225,7 @@ public final class InboundStream {
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
             dictionaries.receiveDictionary(mutation);
         } else if (mustDefer(mutation)) {
-            locks.deferMutation(mutation, /* isElidable= */ false);
+            locks.deferMutation(mutation);
         } else {
             resolver.resolveMutation(mutation);
         }
@@ -237,14 +235,6 @@ public final class InboundStream {
     private boolean mayStore(Mutation scanEntry) {
         var current = damageGuard.findResolvableMetadata(scanEntry.key());
         return current == null || resolver.isNewerScanEntry(scanEntry, current);
-    }
-
-    // A leader of an earlier release would never release the source's copy of a put.
-    private boolean isElidableInQueue(Mutation write) {
-        return MissingBodies.isElidableInQueue(write)
-                && state.getContext().getResourceLimits().getDrainBudget().isHalfUsed()
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)
-                && !merge.isMerging();
     }
 
     private boolean mustDefer(Mutation entry) {

@@ -126,9 +126,6 @@ public final class MutationResolver {
         var resolution = Resolution.resolveWrite(write.version(), write.vector(), current.version(), current.vector());
         if (write.kind() != Mutation.Kind.ELIDED) {
             applyResolution(write, current, resolution);
-            if (MissingBodies.isElidableInQueue(write) && state.getValue(HeaderField.MISSING_BODY_COUNT) > 0) {
-                missingBodies.removeDeferredWrite(write);
-            }
         } else if (missingBodies.isBodyRetained(write)) {
             applyResolution(write, current, resolution);
             missingBodies.removeDeferredWrite(write);

@@ -39,10 +39,6 @@ public final class DrainBudget {
         shortQueueNanos += getShortQueueShare(newQueueNanos) - getShortQueueShare(oldQueueNanos);
     }
 
-    public boolean isHalfUsed() {
-        return drainNanos >= MAX_DRAIN_TIME.toNanos() / 2;
-    }
-
     private static long getShortQueueShare(long queueNanos) {
         return Math.min(queueNanos, MAX_SHORT_QUEUE_NANOS);
     }
