@@ -90,11 +90,14 @@ class ApplicationCompatibilityIT {
         savePallet(template);
         long token = east.getAndLock(key, LOCK_DURATION).cas();
         Pallet stale = template.findById(Pallet.class).one(key);
+        Pallet projected =
+                template.findById(Pallet.class).project("dock", "_class").one(key);
 
         assertThrows(OptimisticLockingFailureException.class, () -> template.save(stale));
         east.remove(key, RemoveOptions.removeOptions().cas(token));
 
         assertThrows(DataRetrievalFailureException.class, () -> template.save(stale));
+        assertThrows(DataRetrievalFailureException.class, () -> template.save(projected));
         assertThat(east.exists(key).exists()).isFalse();
     }
 

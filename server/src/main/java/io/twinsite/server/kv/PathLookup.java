@@ -64,7 +64,7 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
         return reply.createResponse(KvStatus.SUCCESS, PathResult.encodeResults(List.of(result)));
     }
 
-    KvFrame createResponse(ReplyFactory reply, Response.Found found) {
+    KvFrame createResponse(ReplyFactory reply, Response.Found found, long visibleCas) {
         boolean deleted = found.document().metadata().deleted();
         // "Not found" in answer to the queue attribute therefore also means that nothing is queued.
         boolean reportsQueue = found.queuedWriteCount() > 0 && specs.stream().anyMatch(PathLookup::isQueueSpec);
@@ -99,7 +99,7 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
                 status = deleted ? KvStatus.MULTI_PATH_FAILURE_DELETED : KvStatus.MULTI_PATH_FAILURE;
             }
         }
-        return reply.createResponse(status, found.getVisibleCas(), NO_BYTES, PathResult.encodeResults(results));
+        return reply.createResponse(status, visibleCas, NO_BYTES, PathResult.encodeResults(results));
     }
 
     private JsonLookup createBodyLookup(byte[] body) {

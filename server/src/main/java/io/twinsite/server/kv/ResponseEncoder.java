@@ -61,7 +61,8 @@ record ResponseEncoder(
         return switch (response) {
             case Response.Written written -> encodeWritten(written, NO_BYTES);
             case Response.Counted counted -> encodeWritten(counted.written(), encodeCounters(counted.counters()));
-            case Response.Found found -> lookup == null ? encodeFound(found) : lookup.createResponse(reply, found);
+            case Response.Found found ->
+                lookup == null ? encodeFound(found) : lookup.createResponse(reply, found, selectVisibleCas(found));
             case Response.Failure failure -> encodeFailure(failure);
             case Response.LockGranted lock -> encodeDocument(lock.document(), lock.token());
             case Response.Unlocked _ -> reply.createResponse(KvStatus.SUCCESS);
@@ -132,7 +133,11 @@ record ResponseEncoder(
             return reply.createResponse(
                     KvStatus.NOT_FOUND, includeVector ? found.getVisibleCas() : 0, extras, NO_BYTES);
         }
-        return encodeDocument(document, isJavaSdk ? SpringDataCas.selectVisibleCas(found) : found.getVisibleCas());
+        return encodeDocument(document, selectVisibleCas(found));
+    }
+
+    private long selectVisibleCas(Response.Found found) {
+        return isJavaSdk ? SpringDataCas.selectVisibleCas(found) : found.getVisibleCas();
     }
 
     private KvFrame encodeDocument(Document document, long cas) {

@@ -27,7 +27,7 @@ final class SpringDataCas {
         return new String(helloKey, UTF_8).contains(JAVA_USER_AGENT);
     }
 
-    /** Returns the CAS for a {@code get} of the Java SDK. */
+    /** Returns the CAS for a {@code get} or a projection of the Java SDK. */
     static long selectVisibleCas(Response.Found found) {
         return found.locked() && hasTypeKey(found.document().content().body()) ? LOCKED_CAS : found.getVisibleCas();
     }

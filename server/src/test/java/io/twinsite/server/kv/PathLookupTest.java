@@ -41,6 +41,7 @@ final class PathLookupTest {
         return new PathLookup(List.of(spec), false, false)
                 .createResponse(
                         new ReplyFactory(KvOpcode.LOOKUP_IN, 1),
-                        new Response.Found(tombstone, false, queuedWriteCount));
+                        new Response.Found(tombstone, false, queuedWriteCount),
+                        /* visibleCas= */ 1);
     }
 }
