@@ -25,7 +25,7 @@ public record ConflictQueries(ApiClient client, ConflictFilter filter) {
     public ConflictPage fetchPage(int limit, @Nullable String firstCursor) {
         var conflicts = new ArrayList<ConflictJson>();
         var notes = new LinkedHashSet<String>();
-        var request = ApiRequest.get(ApiPaths.CONFLICTS).setParameters(filter.toParameters());
+        ApiRequest request = createListRequest();
         String cursor = firstCursor;
         do {
             if (cursor != null) {
@@ -57,6 +57,13 @@ public record ConflictQueries(ApiClient client, ConflictFilter filter) {
         return streamExport(line -> Optional.ofNullable(
                         ApiJson.fromString(line, ConflictExportLine.class).conflict())
                 .ifPresent(consumer));
+    }
+
+    /** Unlike an export, a page sends nothing while a large record crosses the link. */
+    ApiRequest createListRequest() {
+        return ApiRequest.get(ApiPaths.CONFLICTS)
+                .setParameters(filter.toParameters())
+                .setTimeout(ConflictPage.CROSS_SITE_TIMEOUT.plusMinutes(1));
     }
 
     private Summary streamExport(Consumer<String> lineConsumer) {

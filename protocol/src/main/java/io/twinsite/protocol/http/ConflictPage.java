@@ -1,5 +1,6 @@
 package io.twinsite.protocol.http;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,4 +14,7 @@ public record ConflictPage(
         List<ConflictJson> conflicts, @Nullable String nextCursor, List<String> notes) {
     public static final int DEFAULT_LIMIT = 100;
     public static final int MAX_LIMIT = 10_000;
+
+    /** How long a node waits for a page of the other site. */
+    public static final Duration CROSS_SITE_TIMEOUT = Duration.ofMinutes(10);
 }

@@ -4,6 +4,7 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PurgedRange;
+import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.server.conflict.NodeConflicts.FindQuery;
@@ -45,7 +46,7 @@ public final class ConflictLog {
     // One record holds up to 40 MiB, and other answers wait behind it on the link. A call still fails as soon as its
     // connection closes or its leader changes.
     private static final Policy CROSS_SITE_POLICY =
-            new Policy(Policy.QUERY.retryTimeout(), Duration.ofMinutes(10), true);
+            new Policy(Policy.QUERY.retryTimeout(), ConflictPage.CROSS_SITE_TIMEOUT, true);
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_CONCURRENT_MERGES = 4;
     private static final int MAX_CONCURRENT_BODY_READS = 64;
