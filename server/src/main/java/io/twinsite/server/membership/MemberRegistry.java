@@ -10,13 +10,14 @@ import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.shard.peer.NodeId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ final class MemberRegistry {
     private final NodeConfig config;
     private final MemberFile file;
     private volatile MemberTable table;
-    private volatile Map<NodeName, Member> reloadedMembers = Map.of();
+    private final Map<NodeName, Member> reloadedMembers = new ConcurrentHashMap<>();
 
     MemberRegistry(NodeConfig config, ClusterVersion version) {
         this.config = config;
@@ -64,16 +65,25 @@ final class MemberRegistry {
         return entries;
     }
 
-    /** Adopts the other nodes' addresses from a newer version of the configuration file. The rest of it needs a restart. */
-    void reloadAddresses(NodeConfig fileConfig) {
+    /** Adopts each changed address in {@code fileConfig} that its node already uses. Other settings need a restart. */
+    void reloadAddresses(NodeConfig fileConfig, Predicate<Member> usesAddresses) {
         if (!fileConfig.clusterId().equals(config.clusterId())
                 || !fileConfig.name().equals(config.name())) {
             throw new ConfigException("the configuration file is that of another node: name=%s, cluster_id=%s"
                     .formatted(fileConfig.name(), fileConfig.clusterId()));
         }
-        reloadedMembers = fileConfig.members().stream()
-                .filter(member -> !member.name().equals(config.name()))
-                .collect(Collectors.toUnmodifiableMap(Member::name, Function.identity()));
+        var currentMembers = new HashMap<NodeName, Member>();
+        listSeedMembers().forEach(member -> currentMembers.put(member.name(), member));
+        getEntries().values().forEach(entry -> currentMembers.put(entry.member().name(), entry.member()));
+        for (Member member : fileConfig.members()) {
+            Member current = currentMembers.get(member.name());
+            if (current != null
+                    && !member.name().equals(config.name())
+                    && !current.withAddressesOf(member).equals(current)
+                    && usesAddresses.test(member)) {
+                reloadedMembers.put(member.name(), member);
+            }
+        }
     }
 
     /**

@@ -48,6 +48,7 @@ public final class MembershipService {
     private final PlacementService placement;
     private final LeadershipDrain drain;
     private final NodePoll<Boolean> exitPoll;
+    private final AddressProbe addressProbe;
     private final HolderReportCollector holderReports;
     private SortedMap<NodeId, MemberTable.Entry> appliedEntries = Collections.emptySortedMap();
     private List<Member> appliedSeeds = List.of();
@@ -63,6 +64,7 @@ public final class MembershipService {
         drain = new LeadershipDrain(services.shards(), services.leaders());
         exitPoll = NodePoll.register(
                 services, "membership.is_exiting", Boolean.class, EXIT_POLL_TIMEOUT, drain::isExiting);
+        addressProbe = new AddressProbe(services);
         holderReports = new HolderReportCollector(services, registry, exchange, control, initialMemberships);
     }
 
@@ -110,7 +112,9 @@ public final class MembershipService {
         startLoop(
                 "addresses",
                 RELOAD_INTERVAL,
-                new ConfigReload("addresses", () -> registry.reloadAddresses(NodeConfig.read(configFile))));
+                new ConfigReload(
+                        "addresses",
+                        () -> registry.reloadAddresses(NodeConfig.read(configFile), addressProbe::usesAddresses)));
         holderReports.attachToShards();
         startLoop("holder-reports", holderReports::collectIfRequested);
         startLoop(

@@ -37,7 +37,11 @@ class MemberRegistryTest {
         registry.mergeEntries(List.of(new MemberTable.Entry(old, MemberState.ACTIVE, 7)));
         var moved = new Member(old.name(), "new-host", 1, 2, 3, old.rack(), null, old.initial());
 
-        registry.reloadAddresses(createConfig(directory, "test", List.of(moved, createMember("east-6"))));
+        NodeConfig config = createConfig(directory, "test", List.of(moved, createMember("east-6")));
+
+        registry.reloadAddresses(config, _ -> false);
+        assertThat(registry.getSiteEntries().get(old.name().number()).member()).isEqualTo(old);
+        registry.reloadAddresses(config, moved::equals);
 
         assertThat(registry.getSiteEntries().get(old.name().number()).member().host())
                 .isEqualTo("new-host");
@@ -48,7 +52,7 @@ class MemberRegistryTest {
         MemberRegistry registry = createRegistry(directory);
         NodeConfig config = createConfig(directory, "other", List.of(createMember("east-6")));
 
-        assertThatThrownBy(() -> registry.reloadAddresses(config)).hasMessageContaining("cluster_id=other");
+        assertThatThrownBy(() -> registry.reloadAddresses(config, _ -> true)).hasMessageContaining("cluster_id=other");
     }
 
     private static MemberRegistry createRegistry(Path directory) {
