@@ -8,3 +8,10 @@
 without effect, and the caller repeats it for up to 10 s. A caller of an earlier release reports the refusal as ambiguous.
 
 **Test.** `ClusterRpcTest.refusesOnlyLargeRequestsWithoutEffectWhileOthersHoldTheMemory`.
+
+## Repair replies
+
+A repaired record stays on the heap until the next flush, and nothing slowed a repair of many large ones. A search for which no
+request waits now starts only while the engine is not near its limit. Test: `RecordRepairTest.fetchesNoCopyInBackgroundWhileFlushesAreBehind`.
+
+**Still open.** The searches for which requests wait, and a leader's replies to forwarded reads, are bounded only per connection.

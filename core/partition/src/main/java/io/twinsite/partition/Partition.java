@@ -206,9 +206,10 @@ public final class Partition implements StateMachine {
         return state.getContext().getMergeSpace(state.getPartition()) != MergeSpace.AMPLE;
     }
 
-    /** See {@link io.twinsite.storage.ShardStorage#hasRoomFor}. */
-    public boolean hasStorageRoomFor(long sizeBytes) {
-        return state.getContext().getStorage().hasRoomFor(sizeBytes);
+    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers wait for that room. */
+    public boolean hasStorageRoomFor(long pendingBytes, long sizeBytes) {
+        return !state.getContext().hasWaitingFollower()
+                && state.getContext().getStorage().hasRoomFor(pendingBytes, sizeBytes);
     }
 
     public boolean isLeader() {

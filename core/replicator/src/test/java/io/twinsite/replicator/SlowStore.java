@@ -188,7 +188,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
-    public boolean hasRoomFor(long sizeBytes) {
+    public boolean hasRoomFor(long pendingBytes, long sizeBytes) {
         return !nearOverload;
     }
 

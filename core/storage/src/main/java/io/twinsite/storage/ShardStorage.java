@@ -49,8 +49,14 @@ public interface ShardStorage {
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
 
-    /** Returns whether no flush is due, or {@code sizeBytes} more would not cause {@link #isNearPressure}. */
-    boolean hasRoomFor(long sizeBytes);
+    /**
+     * Returns whether no flush is due, or {@code sizeBytes} more would not cause {@link #isNearPressure}, once the
+     * {@code pendingBytes} that were admitted earlier have been written.
+     */
+    boolean hasRoomFor(long pendingBytes, long sizeBytes);
+
+    /** Like {@link #hasRoomFor}, for a committed entry. It may cause {@link #isNearPressure}, but leaves some room. */
+    boolean hasRoomForCommitted(long pendingBytes, long sizeBytes);
 
     /**
      * Starts to receive a snapshot beside the state of {@code partition}. Requires cluster version 2.

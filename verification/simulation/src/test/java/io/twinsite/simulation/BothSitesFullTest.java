@@ -17,6 +17,7 @@ import io.twinsite.raft.RaftSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,16 @@ class BothSitesFullTest {
                 test.scenario.afterEach(null);
             }
         }
+    }
+
+    /** Their exchange would free most of both backlogs. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*trimmedSequence=0.*")
+    void drainsSitesThatAreBothBelowHalfOfReserve() {
+        long reserveBytes = SimulatedVolume.RESERVE.reserveBytes();
+        fillBothSites(8, reserveBytes / 2 - 1, reserveBytes).run();
+
+        scenario.waitUntilQuiescent();
     }
 
     private void resumeByDeletes(long linkBytesPerSecond) {

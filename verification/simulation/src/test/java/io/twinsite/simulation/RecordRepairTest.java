@@ -102,6 +102,27 @@ class RecordRepairTest {
         assertThat(findReplica(node).listDocuments()).isEqualTo(documents);
     }
 
+    @Test
+    void fetchesNoCopyInBackgroundWhileFlushesAreBehind() {
+        var replica = listReplicas().getLast();
+        var environment = replica.process().getEngineEnvironment();
+        var storage = replica.getShard().getStoreContext().getStorage();
+        environment.setFlushStalled(true);
+        for (int index = 0; !storage.isNearPressure(); index++) {
+            scenario.putDocument(EAST, index);
+            scenario.waitUntilQuiescent();
+        }
+
+        flipBits(List.of(replica.node()), BODY);
+        environment.skipTime(Duration.ofDays(1));
+        scheduler.runFor(SETTLING_DURATION);
+        assertThat(getStatus(replica).damagedRecordCount()).isOne();
+        assertThat(getStatus(replica).repairedRecordCount()).isZero();
+
+        environment.setFlushStalled(false);
+        scenario.waitUntil(() -> getStatus(replica).repairedRecordCount() == 1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {KEY_TEXT, BODY})
     void rebuildsEmptyDiskBesideDamagedRecord(String target) {

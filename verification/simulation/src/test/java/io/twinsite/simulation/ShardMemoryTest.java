@@ -19,6 +19,8 @@ import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.wal.WalOptions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -92,6 +94,40 @@ class ShardMemoryTest {
                         .containsOnly(cluster.findLeader(group).orElseThrow().listDocuments().stream()
                                 .map(Document::content)
                                 .toList()));
+    }
+
+    @Test
+    void refusesNoSmallWriteWhileLargeDocumentsConflict() {
+        Runnable healLink = scenario.cutLink();
+        putDocuments(EAST);
+        putDocuments(WEST);
+        scheduler.runFor(Duration.ofSeconds(5));
+        var failures = new ArrayList<Response>();
+
+        healLink.run();
+        for (int index = 0; index < 3000; index++) {
+            submitSmallWrite(index % 2 == 0 ? EAST : WEST, DOCUMENT_COUNT + index, failures);
+            scheduler.runFor(Duration.ofMillis(5));
+        }
+        scenario.waitUntilQuiescent();
+
+        assertThat(failures).isEmpty();
+    }
+
+    private void submitSmallWrite(Site site, int keyIndex, List<Response> failures) {
+        var put =
+                new Request.Write(ScenarioCluster.createKey(keyIndex), new Update.Put(0, new byte[1]), Condition.NONE);
+        var group = cluster.getGroup(site, put.key());
+        cluster.findLeader(group)
+                .orElseThrow()
+                .process()
+                .deliverInput(
+                        group.partition(),
+                        shard -> shard.submitRequest(put, response -> {
+                            if (response instanceof Response.Failure) {
+                                failures.add(response);
+                            }
+                        }));
     }
 
     private static long getPendingBytes(Shard shard) {

@@ -32,7 +32,7 @@ final class ScanAdmission {
     boolean canSendPage() {
         return context.getMergeScanBytes().isAvailable()
                 && untrimmedBytes == 0
-                && context.getStorage().hasRoomFor(HEADROOM_BYTES)
+                && context.getStorage().hasRoomFor(/* pendingBytes= */ 0, HEADROOM_BYTES)
                 && getSpace() != MergeSpace.NONE;
     }
 

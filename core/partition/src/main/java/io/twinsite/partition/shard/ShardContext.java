@@ -13,12 +13,16 @@ import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /** The environment of one shard's partitions. Only the shard's thread may use it. */
 public final class ShardContext {
+    /** A follower that waits for room in the engine asks again with every tick. */
+    private static final long FOLLOWER_PRIORITY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
 
     private static final int MAX_SCRATCH_BYTES = 2 << 20;
@@ -55,6 +59,7 @@ public final class ShardContext {
     private final ShardScheduler scheduler;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
+    private long followerPriorityEndNanos = Long.MIN_VALUE;
 
     /** {@code mutationListener} receives each led partition whose outbound stream has new committed mutations. */
     public ShardContext(
@@ -100,6 +105,16 @@ public final class ShardContext {
         while (!flushActions.isEmpty()) {
             flushActions.remove().run();
         }
+    }
+
+    /** Records that a follower waits for room in the engine. */
+    public void recordFollowerYield() {
+        followerPriorityEndNanos = getMonotonicNanos() + FOLLOWER_PRIORITY_NANOS;
+    }
+
+    /** Returns whether the engine's room is due to followers, whose entries have committed and cannot wait for long. */
+    public boolean hasWaitingFollower() {
+        return getMonotonicNanos() < followerPriorityEndNanos;
     }
 
     public void runAtFlush(Runnable action) {

@@ -13,6 +13,7 @@ public final class AppliedFragments {
     private final EntryFragments fragments = new EntryFragments();
     private final Budget budget;
     private long firstIndex;
+    private int entryBytes;
     private int reservedBytes;
 
     AppliedFragments(Budget budget) {
@@ -21,6 +22,11 @@ public final class AppliedFragments {
 
     public boolean hasIncompleteEntry() {
         return fragments.hasIncompleteEntry();
+    }
+
+    /** Returns the size that the incomplete entry will have. */
+    int getEntryBytes() {
+        return entryBytes;
     }
 
     /** Returns the size of the fragments that are in memory. */
@@ -74,6 +80,7 @@ public final class AppliedFragments {
         }
         clear();
         firstIndex = index;
+        entryBytes = EntryFragments.getEntryBytes(payload);
         return true;
     }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedState {
     private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A follower that is falling behind yields again within this time. */
+    private static final long MIN_YIELD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final int partition;
     private final ShardContext context;
     private final PartitionStorage storage;
@@ -113,15 +116,20 @@ public final class AppliedState {
      * limited time, because nothing slows its leader before the engine is under pressure.
      */
     public boolean mustYieldToClients() {
-        if (!context.getStorage().isNearPressure()) {
+        if (context.getStorage()
+                .hasRoomForCommitted(context.getResourceLimits().getPendingBytes(), fragments.getEntryBytes())) {
             return false;
         }
         long nowNanos = context.getMonotonicNanos();
-        if (lastYieldNanos < nowNanos - MAX_YIELD_NANOS) {
+        if (lastYieldNanos < nowNanos - MIN_YIELD_GAP_NANOS) {
             yieldStartNanos = nowNanos;
         }
         lastYieldNanos = nowNanos;
-        return nowNanos - yieldStartNanos < MAX_YIELD_NANOS;
+        boolean mustYield = nowNanos - yieldStartNanos < MAX_YIELD_NANOS;
+        if (mustYield) {
+            context.recordFollowerYield();
+        }
+        return mustYield;
     }
 
     public ReplicaClock getClock() {

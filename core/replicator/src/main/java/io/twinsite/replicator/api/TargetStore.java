@@ -52,8 +52,8 @@ public interface TargetStore {
     /** Returns whether a catch-up should slow down, because more of it would make the store refuse local writes. */
     boolean isNearOverload();
 
-    /** Returns whether {@code sizeBytes} more would leave room for local writes. True for any size once the store is idle. */
-    boolean hasRoomFor(long sizeBytes);
+    /** Returns whether {@code sizeBytes} after the uncommitted {@code pendingBytes} would leave room for local writes. True for any size once the store is idle. */
+    boolean hasRoomFor(long pendingBytes, long sizeBytes);
 
     /**
      * Starts loading what the resolution of {@code mutation} needs, unless it is in memory.

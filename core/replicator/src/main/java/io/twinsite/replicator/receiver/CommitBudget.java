@@ -1,5 +1,6 @@
 package io.twinsite.replicator.receiver;
 
+import io.twinsite.model.HeapSizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class CommitBudget {
 
     /** Returns whether a message of {@code sizeBytes} may be applied now. The first session that must wait goes next. */
     boolean tryAdmitMessage(InboundSession session, long sizeBytes) {
-        if (sizeBytes > LARGE_MESSAGE_BYTES && !session.target.hasRoomFor(usedBytes + sizeBytes)) {
+        if (sizeBytes > LARGE_MESSAGE_BYTES && !session.target.hasRoomFor(usedBytes, sizeBytes)) {
             return false;
         }
         boolean isNext = waitingSession == null || waitingSession == session;
@@ -51,7 +52,7 @@ final class CommitBudget {
 
     /** Counts {@code costBytes} until the changes of {@code session} so far have committed. */
     void chargeBytes(InboundSession session, long costBytes) {
-        session.unchargedBytes += costBytes;
+        session.unchargedBytes += HeapSizes.estimateArrayBytes(costBytes);
         if (session.unchargedBytes >= SMALL_MESSAGE_BYTES) {
             long chargedBytes = session.unchargedBytes;
             session.unchargedBytes = 0;

@@ -162,7 +162,9 @@ public final class RecordRepairer {
                 continueSearch(search);
             }
         }
+        // A stored copy stays on the heap until the engine flushes it.
         while (runningSearches.size() < MAX_RUNNING_ROUNDS
+                && !storage.isNearPressure()
                 && !pausedSearches.isEmpty()
                 && pausedSearches.first().dueNanos <= nowNanos) {
             continueSearch(pausedSearches.removeFirst());

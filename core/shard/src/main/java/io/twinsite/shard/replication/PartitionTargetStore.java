@@ -81,8 +81,8 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public boolean hasRoomFor(long sizeBytes) {
-        return partition.hasStorageRoomFor(sizeBytes);
+    public boolean hasRoomFor(long pendingBytes, long sizeBytes) {
+        return partition.hasStorageRoomFor(pendingBytes, sizeBytes);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.twinsite.storage.engine;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.HeapSizes;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.MutationLog;
@@ -109,7 +110,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         }
         List<Mutation> chunk = editChunk(sequence);
         Mutation replaced = chunk.set((int) (sequence - chunk.getFirst().sequence()), mutation);
-        addEntryBytes(sequence, mutation.getSizeBytes() - replaced.getSizeBytes());
+        resizeEntry(sequence, replaced.getSizeBytes(), mutation.getSizeBytes());
     }
 
     @Override
@@ -219,7 +220,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     }
 
     private void finishAppend(int sizeBytes) {
-        addEntryBytes(nextSequence++, sizeBytes);
+        resizeEntry(nextSequence++, 0, sizeBytes);
         if (openChunk.isFull()) {
             closeOpenChunk();
         }
@@ -242,10 +243,11 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
                 : bufferedChunks.ceilingEntry(sequence).getValue().getEntryBytes(sequence);
     }
 
-    private void addEntryBytes(long sequence, int sizeDelta) {
-        blockSizes.addBytes(sequence, sizeDelta);
+    private void resizeEntry(long sequence, int oldBytes, int newBytes) {
+        blockSizes.addBytes(sequence, newBytes - oldBytes);
         if (sequence >= frozenNextSequence) {
-            unflushedBytes.addBacklogBytes(sizeDelta);
+            unflushedBytes.addBacklogBytes(
+                    HeapSizes.estimateArrayBytes(newBytes) - HeapSizes.estimateArrayBytes(oldBytes));
         }
     }
 
@@ -261,7 +263,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private void trimBufferedEntries(long fromSequence, long toSequence) {
         long openSequence = getFirstOpenSequence();
         for (long sequence = fromSequence; sequence < toSequence; sequence++) {
-            addEntryBytes(sequence, -getBufferedEntryBytes(sequence));
+            resizeEntry(sequence, getBufferedEntryBytes(sequence), 0);
         }
         while (!bufferedChunks.isEmpty() && bufferedChunks.firstKey() < toSequence) {
             bufferedChunks.pollFirstEntry();

@@ -34,6 +34,9 @@ public final class BufferedShard implements ShardStorage {
     /** A flush becomes urgent when the next one is this fraction full. */
     private static final int URGENT_FLUSH_DIVISOR = 2;
 
+    /** Followers' large entries leave this fraction of a flush to clients. */
+    private static final int CLIENT_ROOM_DIVISOR = 4;
+
     private final int shardIndex;
     private final EngineOptions options;
     private final KeyValueStore store;
@@ -175,10 +178,18 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
-    public boolean hasRoomFor(long sizeBytes) {
-        long byteCount = unflushedBytes.getByteCount();
+    public boolean hasRoomFor(long pendingBytes, long sizeBytes) {
+        long byteCount = unflushedBytes.getByteCount() + pendingBytes;
         return byteCount < options.flushBytes()
                 || (byteCount + sizeBytes) / (PRESSURE_FLUSH_MULTIPLE - 1) <= options.flushBytes();
+    }
+
+    @Override
+    public boolean hasRoomForCommitted(long pendingBytes, long sizeBytes) {
+        long clientBytes = options.flushBytes() / CLIENT_ROOM_DIVISOR;
+        long byteCount = unflushedBytes.getByteCount() + pendingBytes + sizeBytes + clientBytes;
+        return hasRoomFor(pendingBytes, sizeBytes)
+                || (!isNearPressure() && byteCount / PRESSURE_FLUSH_MULTIPLE <= options.flushBytes());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.model.HeapSizes;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.storage.TableRecord;
@@ -46,8 +47,10 @@ final class BufferedTable implements RecordTable, BufferedComponent {
     @Override
     public void putRecord(byte[] key, byte[] value) {
         byte[] replaced = buffer.putValue(space.createKey(key), value);
-        unflushedBytes.addBytes(
-                replaced == null ? HEAP_BYTES_PER_CHANGE + key.length + value.length : value.length - replaced.length);
+        unflushedBytes.addBytes(HeapSizes.estimateArrayBytes(value.length)
+                + (replaced == null
+                        ? HEAP_BYTES_PER_CHANGE + key.length
+                        : -HeapSizes.estimateArrayBytes(replaced.length)));
     }
 
     @Override

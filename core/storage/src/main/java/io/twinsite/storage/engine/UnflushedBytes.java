@@ -1,6 +1,6 @@
 package io.twinsite.storage.engine;
 
-/** Counts the bytes that one shard's next flush will write. */
+/** Counts the bytes that one shard's next flush will write, or the heap that they occupy if that is more. */
 public final class UnflushedBytes {
     private long byteCount;
     private long backlogByteCount;

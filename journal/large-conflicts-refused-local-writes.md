@@ -1,0 +1,19 @@
+# Large conflicts caused refusals of small writes
+
+**Found by** an independent test of the cross-site logic. While a site recorded conflicts of 20 MiB documents, up to 5% of its
+local writes got 503.
+
+**Cause.** The engine refuses writes at 96 MiB of unflushed data, and a conflict adds 40 MiB. A leader admitted one whenever no
+flush was due, whatever it had not yet committed. A follower applied one at up to 64 MiB. Its 3 s of waiting for room also
+counted from its first wait in a catch-up, so it soon stopped waiting at all.
+
+**Fix.** Both count the uncommitted bytes, and a follower applies a large entry only if that leaves 8 MiB. While a follower waits,
+the shard's leaders take no large message, because they would otherwise win the room after each flush. The 3 s start again once the
+follower has kept up for 250 ms.
+
+With 30 such conflicts on real processes, 84 of about 2,000 small writes were refused before, and none after. The catch-up took 7 and
+6 s (one run each).
+
+**Still open.** Small writes waited up to 3 s in those runs, behind the large entries of their own partition.
+
+**Test.** `ShardMemoryTest.refusesNoSmallWriteWhileLargeDocumentsConflict`.
