@@ -14,6 +14,8 @@ follower has kept up for 250 ms.
 With 30 such conflicts on real processes, 84 of about 2,000 small writes were refused before, and none after. The catch-up took 7 and
 6 s (one run each).
 
-**Still open.** Small writes waited up to 3 s in those runs, behind the large entries of their own partition.
+**Still open.** Small writes waited up to 3 s in those runs, behind the large entries of their own partition. If the losers are small and only
+the winners large, 1% were still refused: the copies of winners wait for commits, but not for room in the engine. Most of them are made
+by the drains of documents' queues, and making those wait would risk the 10 s within which a write behind a lock must land.
 
-**Test.** `ShardMemoryTest.refusesNoSmallWriteWhileLargeDocumentsConflict`.
+**Test.** `ShardMemoryTest.refusesNoSmallWriteWhileLargeDocumentsConflict`, and the expected failure beside it.

@@ -18,6 +18,7 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,24 @@ class ShardMemoryTest {
         Runnable healLink = scenario.cutLink();
         putDocuments(EAST);
         putDocuments(WEST);
+
+        assertCatchUpRefusesNoSmallWrite(healLink);
+    }
+
+    /** The target cannot tell from a message's size that it will copy a large winner. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*faster than the storage engine flushes.*")
+    void refusesNoSmallWriteWhileSmallWritesLoseToLargeDocuments() {
+        Runnable healLink = scenario.cutLink();
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            scenario.putDocument(EAST, index);
+        }
+        putDocuments(WEST);
+
+        assertCatchUpRefusesNoSmallWrite(healLink);
+    }
+
+    private void assertCatchUpRefusesNoSmallWrite(Runnable healLink) {
         scheduler.runFor(Duration.ofSeconds(5));
         var failures = new ArrayList<Response>();
 
