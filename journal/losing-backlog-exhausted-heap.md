@@ -9,6 +9,8 @@ entry and log fragment therefore took twice what the budgets counted: 365 of the
 **Fix.** The budgets for unflushed data and for uncommitted stream effects count an array of 512 KiB to 8 MiB with its regions. A
 fragment has 511 KiB.
 
+The same run then passed with 384, 300 and 256 MiB, the last with up to 14 full collections per node.
+
 **Cost.** A flush holds as few as half as many such records.
 
 **Test.** `UnflushedBytesTest`.

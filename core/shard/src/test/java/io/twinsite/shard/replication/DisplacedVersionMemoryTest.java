@@ -16,6 +16,9 @@ class DisplacedVersionMemoryTest {
         pair.waitUntilConverged();
         var backup = pair.east.createBackup();
         writeDocuments(pair.east, "x".repeat(2 << 20));
+        // The stream waits for a flush, like the scans below.
+        pair.advanceTime(Duration.ofSeconds(5));
+        pair.west.createBackup();
         pair.waitUntilConverged();
         pair.setLinkStalled(true);
         pair.east.restoreBackup(backup);
@@ -30,8 +33,11 @@ class DisplacedVersionMemoryTest {
         }
 
         // The scans wait for a flush, which these hosts make only for a backup.
-        pair.east.createBackup();
-        pair.west.createBackup();
+        for (int flushCount = 0; flushCount < 4; flushCount++) {
+            pair.east.createBackup();
+            pair.west.createBackup();
+            pair.advanceTime(Duration.ofSeconds(2));
+        }
         pair.waitUntilConverged();
         assertThat(pair.east.getStatus().conflictCount()).isEqualTo(DOCUMENT_COUNT);
     }
