@@ -1,17 +1,21 @@
-# Forwarded requests had no memory bound
+# Forwarded requests and repair replies had no memory bound
 
-**Found by** a review of the memory budgets.
+**Found by** a review of the memory budgets. No crash was observed.
 
-**Cause.** Each node bounds the HTTP bodies that it forwards, but a leader held those of all its site's nodes at once.
+## Forwarded requests
 
-**Fix.** A node runs calls above 64 KiB only while they total less than an eighth of its heap, or 60 MiB. It refuses another
-without effect, and the caller repeats it for up to 10 s. A caller of an earlier release reports the refusal as ambiguous.
+Each node bounds the HTTP bodies that it forwards, and a shard those that wait, but a leader also holds the encoded request of
+every call in progress.
 
-**Test.** `ClusterRpcTest.refusesOnlyLargeRequestsWithoutEffectWhileOthersHoldTheMemory`.
+**Not fixed.** A limit on the bytes of running calls was built and reverted. An independent test of the fixes showed that below
+cluster version 3, writes queued behind one lock used it up, so the holder's write was refused and its lock expired. At any version
+it would make a holder wait for other keys' large writes. A correct limit must know the request, or stop counting it at its admission.
 
 ## Repair replies
 
-A repaired record stays on the heap until the next flush, and nothing slowed a repair of many large ones. A search for which no
-request waits now starts only while the engine is not near its limit. Test: `RecordRepairTest.fetchesNoCopyInBackgroundWhileFlushesAreBehind`.
+A repaired record stays on the heap until the next flush, and nothing slowed a repair of many large ones.
 
-**Still open.** The searches for which requests wait, and a leader's replies to forwarded reads, are bounded only per connection.
+**Fix.** A search for which no request waits starts only while the engine is not near its limit. The others are bounded only by
+each connection's send buffer.
+
+**Test.** `RecordRepairTest.fetchesNoCopyInBackgroundWhileFlushesAreBehind`.

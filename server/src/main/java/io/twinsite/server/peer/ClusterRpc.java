@@ -3,9 +3,7 @@ package io.twinsite.server.peer;
 import io.netty.channel.EventLoop;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -32,14 +30,6 @@ public final class ClusterRpc implements PeerListener {
 
     private static final String UNKNOWN_METHOD = "unknown RPC method: method=";
 
-    private static final String NO_MEMORY = "too many large requests are in progress: ";
-
-    /** A request of up to this size is never refused, so that large ones cannot stop the others. */
-    private static final int MAX_UNCOUNTED_REQUEST_BYTES = 64 << 10;
-
-    /** Each caller bounds only its own requests, and their number grows with the site. */
-    private static final long MAX_RUNNING_REQUEST_BYTES = BufferBudget.computePoolBytes(3L * Limits.MAX_BODY_BYTES);
-
     /** A response of up to this size waits while its connection is full. A larger one is replaced by a failure. */
     private static final int MAX_WAITING_RESPONSE_BYTES = 128 << 10;
 
@@ -59,16 +49,9 @@ public final class ClusterRpc implements PeerListener {
     private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
     private final RpcRelay relay;
     private volatile @Nullable HealthMonitor healthMonitor;
-    private final long maxRunningRequestBytes;
-    private long runningRequestBytes;
     private long nextCallId;
 
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
-        this(eventLoop, identity, members, MAX_RUNNING_REQUEST_BYTES);
-    }
-
-    ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members, long maxRunningRequestBytes) {
-        this.maxRunningRequestBytes = maxRunningRequestBytes;
         this.self = identity.self();
         this.eventLoop = eventLoop;
         peerChannel = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
@@ -177,22 +160,11 @@ public final class ClusterRpc implements PeerListener {
     private void receiveRequest(PeerConnection connection, ByteReader reader) {
         long callId = reader.readVarLong();
         String method = reader.readString();
-        long retryCount = RESPONSE_TIMEOUT.dividedBy(RESPONSE_RETRY_INTERVAL);
-        int countedBytes = reader.getRemainingBytes() > MAX_UNCOUNTED_REQUEST_BYTES ? reader.getRemainingBytes() : 0;
-        if (countedBytes > 0 && runningRequestBytes >= maxRunningRequestBytes) {
-            String message =
-                    NO_MEMORY + "request_bytes=%d, limit=%d".formatted(runningRequestBytes, maxRunningRequestBytes);
-            sendResponse(connection, callId, encodeFailure(callId, message), retryCount);
-            return;
-        }
         byte[] request = reader.readBytes();
-        runningRequestBytes += countedBytes;
         handlerExecutor.execute(() -> {
             byte[] response = runHandler(callId, method, request);
-            eventLoop.execute(() -> {
-                runningRequestBytes -= countedBytes;
-                sendResponse(connection, callId, response, retryCount);
-            });
+            eventLoop.execute(() ->
+                    sendResponse(connection, callId, response, RESPONSE_TIMEOUT.dividedBy(RESPONSE_RETRY_INTERVAL)));
         });
     }
 
@@ -227,10 +199,7 @@ public final class ClusterRpc implements PeerListener {
         long callId = reader.readVarLong();
         if (!reader.readBoolean()) {
             String message = reader.readString();
-            failCall(
-                    callId,
-                    "failed: " + message,
-                    !message.startsWith(UNKNOWN_METHOD) && !message.startsWith(NO_MEMORY));
+            failCall(callId, "failed: " + message, !message.startsWith(UNKNOWN_METHOD));
             return;
         }
         byte[] response = reader.readBytes();

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 final class ClusterRpcTest {
     private static final NodeId CALLEE = new NodeId(Site.WEST, 1);
-
-    private static final int MAX_RUNNING_REQUEST_BYTES = 8 << 20;
 
     private final LoopbackPeers peers = new LoopbackPeers();
     private ClusterRpc caller;
@@ -83,29 +80,6 @@ final class ClusterRpcTest {
     }
 
     @Test
-    void refusesOnlyLargeRequestsWithoutEffectWhileOthersHoldTheMemory() {
-        var released = new CompletableFuture<byte[]>();
-        var callCount = new AtomicInteger();
-        callee.registerHandler("wait", _ -> {
-            callCount.incrementAndGet();
-            return released.join();
-        });
-        var runningCall = caller.callNode(CALLEE, "wait", new byte[MAX_RUNNING_REQUEST_BYTES], Duration.ofMinutes(1));
-
-        assertThatThrownBy(() -> callNode(CALLEE, "wait", new byte[1 << 20]))
-                .cause()
-                .isInstanceOfSatisfying(
-                        RpcException.class,
-                        failure -> assertThat(failure.wasSent()).isFalse());
-        assertThat(callNode(CALLEE, "echo", new byte[] {7})).containsExactly(7);
-
-        released.complete(new byte[0]);
-        runningCall.join();
-        assertThat(callNode(CALLEE, "wait", new byte[1 << 20])).isEmpty();
-        assertThat(callCount).hasValue(2);
-    }
-
-    @Test
     void reportsUnknownMethod() {
         assertThatThrownBy(() -> callNode(CALLEE, "absent", new byte[0])).hasMessageContaining("method=absent");
     }
@@ -135,8 +109,7 @@ final class ClusterRpcTest {
     }
 
     private ClusterRpc startNode(NodeId node) {
-        var rpc = new ClusterRpc(
-                peers.createEventLoop(), LoopbackPeers.createIdentity(node), peers.members, MAX_RUNNING_REQUEST_BYTES);
+        var rpc = new ClusterRpc(peers.createEventLoop(), LoopbackPeers.createIdentity(node), peers.members);
         peers.startNode(node, List.of(rpc.getPeerChannel()));
         return rpc;
     }
