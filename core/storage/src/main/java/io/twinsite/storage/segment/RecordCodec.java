@@ -134,7 +134,7 @@ public final class RecordCodec {
 
     /** Verifies only the head. The caller has loaded the record with {@link Segment#loadPrefix}. */
     public RawRecord readRawRecord(Segment segment, int offset) {
-        ByteReader head = readHead(segment, offset);
+        ByteReader head = readHead(segment, offset, Location.MAX_SEGMENT_BYTES);
         return new RawRecord(head.readVarInt(), Key.readFrom(head), headBytes + bodyBytes);
     }
 
@@ -206,8 +206,8 @@ public final class RecordCodec {
     }
 
     private ByteReader readIndexedHead(Segment segment, long location) {
-
-        ByteReader head = readHead(segment, Location.getOffset(location));
+        // The caller has loaded only this record, so a damaged length must not lead beyond it.
+        ByteReader head = readHead(segment, Location.getOffset(location), Location.getRoundedBytes(location));
         if (!matchesLocation(segment, location)) {
             throw segment.reportDamage(Location.getOffset(location));
         }
@@ -220,7 +220,7 @@ public final class RecordCodec {
     }
 
     /** Returns a reader at the partition. */
-    private ByteReader readHead(Segment segment, int offset) {
+    private ByteReader readHead(Segment segment, int offset, int maxRecordBytes) {
         copyBytes(segment, offset, reusedBuffer, FIXED_BYTES);
         int storedChecksum = reusedView.clear().getInt(0);
         headBytes = reusedView.getInt(HEAD_BYTES_OFFSET);
@@ -228,6 +228,7 @@ public final class RecordCodec {
         bodyChecksum = reusedView.getInt(BODY_CHECKSUM_OFFSET);
         if (headBytes < FIXED_BYTES
                 || bodyBytes < 0
+                || (long) headBytes + bodyBytes > maxRecordBytes
                 || (long) offset + headBytes + bodyBytes > segment.getData().byteSize()) {
             throw segment.reportDamage(offset);
         }

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +114,27 @@ class SegmentDamageTest {
 
         assertOnlyDamaged(List.of());
         assertThat(disk.listFiles().contains(FILE_NAME)).isEqualTo(fault == Fault.UNREADABLE_INODE);
+    }
+
+    @Test
+    void readsNothingBeyondRecordWhoseHeadLengthIsDamaged() throws IOException {
+        engine.close();
+        disk.flipBit(FILE_NAME, 6 * Byte.SIZE + 6);
+        engine = new SimulatedEngine(disks);
+        var blockingReadCount = new AtomicInteger();
+        engine.getEnvironment().evictPages(blockingReadCount::incrementAndGet);
+        Key key = stored.getFirst().key();
+        var isLoaded = new AtomicBoolean();
+        assertThat(engine.getDocuments(key).prefetchDocument(key, true, () -> isLoaded.set(true)))
+                .isTrue();
+        while (!isLoaded.get()) {
+            engine.runFor(Duration.ofMillis(1));
+        }
+
+        assertThatThrownBy(() -> engine.getDocuments(key).getMetadata(key))
+                .isInstanceOf(DamagedDocumentException.class);
+
+        assertThat(blockingReadCount).hasValue(0);
     }
 
     @Test
