@@ -9,6 +9,9 @@ detection time lies in a purged range stays out. A backup made during or after t
 backups are read too. `--conflicts-only` serves the loss of one site, whose documents are newer
 than the backup. A record gets a new detection time, so that a purge after an earlier export does not remove it unseen.
 
+An independent test found that the new time hid a later purge of such a record, so the next restore revived it. A record that
+precedes any purged range of its site now needs `--conflicts-only` and a confirmation.
+
 **Still open.** Records that were added after the last backup are lost with the site. Keeping them needs a second copy at
 the other site, which the promise of one record per loser excludes.
 

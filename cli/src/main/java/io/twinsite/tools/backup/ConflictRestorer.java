@@ -37,6 +37,10 @@ public final class ConflictRestorer {
     private final @Nullable Key keyPrefix;
     private final ApiClient client;
     private final Set<RecordId> missingIds = new HashSet<>();
+
+    /** The missing records that precede a purged range. They may have been put back, with a time in that range. */
+    private final Set<RecordId> uncertainIds = new HashSet<>();
+
     private final ByteWriter batch = new ByteWriter();
     private int batchRecordCount;
 
@@ -82,11 +86,8 @@ public final class ConflictRestorer {
         var purgedRanges = new HashSet<>(summary.purgedRanges());
         sources.forEach(source -> purgedRanges.addAll(source.conflicts().purgedRanges()));
         if (!missingIds.isEmpty() && !purgedRanges.isEmpty()) {
-            readRecords(conflict -> {
-                if (wasPurged(conflict, purgedRanges)) {
-                    missingIds.remove(RecordId.fromConflict(conflict));
-                }
-            });
+            readRecords(conflict -> compareWithPurges(conflict, purgedRanges));
+            uncertainIds.retainAll(missingIds);
         }
         return true;
     }
@@ -94,6 +95,16 @@ public final class ConflictRestorer {
     /** Returns the number of records that {@link #planRestore} found missing. */
     public long getMissingCount() {
         return missingIds.size();
+    }
+
+    /** Returns how many of the missing records a later purge may have removed. */
+    public long getUncertainCount() {
+        return uncertainIds.size();
+    }
+
+    public void omitUncertainRecords() {
+        missingIds.removeAll(uncertainIds);
+        uncertainIds.clear();
     }
 
     /** Adds the missing records, and returns their number. A log ignores one that it already holds. */
@@ -148,11 +159,16 @@ public final class ConflictRestorer {
         }
     }
 
-    private static boolean wasPurged(ConflictJson conflict, Set<ConflictExportLine.PurgedRange> ranges) {
+    private void compareWithPurges(ConflictJson conflict, Set<ConflictExportLine.PurgedRange> ranges) {
         Instant detectedAt = Instant.parse(conflict.detectedAt());
-        return ranges.stream()
-                .anyMatch(range -> range.site().equals(conflict.lostAt())
-                        && !detectedAt.isBefore(Instant.parse(range.since()))
-                        && detectedAt.isBefore(Instant.parse(range.until())));
+        for (ConflictExportLine.PurgedRange range : ranges) {
+            if (range.site().equals(conflict.lostAt()) && detectedAt.isBefore(Instant.parse(range.until()))) {
+                if (detectedAt.isBefore(Instant.parse(range.since()))) {
+                    uncertainIds.add(RecordId.fromConflict(conflict));
+                } else {
+                    missingIds.remove(RecordId.fromConflict(conflict));
+                }
+            }
+        }
     }
 }

@@ -97,6 +97,7 @@ final class RestoreCommand implements Callable<Integer> {
             }
             ConflictRestorer conflicts = restorer.createConflictRestorer(apiClient);
             planConflicts(conflicts);
+            reviewUncertainConflicts(conflicts);
             String planText = formatPlan(restorer, site, report, conflicts.getMissingCount());
             if (isDryRun) {
                 output.printResult(
@@ -153,6 +154,22 @@ final class RestoreCommand implements Callable<Integer> {
             return;
         }
         skipConflicts("a leader of one of the sites is unreachable");
+    }
+
+    private void reviewUncertainConflicts(ConflictRestorer conflicts) {
+        if (conflicts.getUncertainCount() == 0) {
+            return;
+        }
+        String problem = "%s missing conflict records precede a purge, which may have removed them"
+                .formatted(formatCount(conflicts.getUncertainCount()));
+        if (!restoresOnlyConflicts) {
+            conflicts.omitUncertainRecords();
+            Terminal.printDiagnostic(problem + "; only --conflicts-only puts them back.");
+        } else if (isDryRun) {
+            Terminal.printDiagnostic(problem + ".");
+        } else {
+            confirmation.confirmAction(problem + ". They will be put back too.");
+        }
     }
 
     /** Returns the number of records that it put back. */

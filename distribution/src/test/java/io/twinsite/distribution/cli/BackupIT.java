@@ -294,9 +294,10 @@ class BackupIT {
         CLUSTER.runTwinsite("load", exportFile, "--overwrite").assertSuccess();
         assertThat(readDocuments("east", keys)).isEqualTo(expectedStates);
 
-        createBackup();
         CLUSTER.runTwinsite("conflicts", "purge", "--site=west", "--until=" + Instant.now(), "--yes")
                 .assertSuccess();
+        runBackup("restore", "--backup=1", "--key-prefix=contested").assertSuccess();
+        createBackup();
         keys.forEach(key -> putAttribute(key, "stale", "1"));
         runBackup("restore", "--yes").assertSuccess();
         assertThat(readConflicts()).doesNotContain("contested");
