@@ -9,13 +9,19 @@ versions that they replaced got false records.
 **Cause.** The point at which a discarded replica had diverged was taken from the replacement of its outbound stream. A
 stream is replaced at the next handshake, for a rebuild too, and never after the loss of unshipped writes alone.
 
-**Fix.** Each leadership that may have gone backward adds a branch, with a random ID and the hybrid clock, to the partition's
+**Fix.** Each leadership adds a branch, with a random ID and the hybrid clock, to the partition's
 `Lineage`. So does a clock that returns from the future. A salvaged write carries its replica's latest branches. Both sides
 hold the same writes until either leaves their last common branch. The header field `BRANCH_END_CLOCK` is gone.
 
 Without a common branch no write counts as retained. That loses nothing, but a replaced write gets a `recovery` record
-although it was applied. It happens if the histories diverged before cluster version 3, or 256 restarts of the partition or
-16 of the discarded branch ago. Branches are not recorded at version 2: a leader of 0.2.0 would omit its own, and lost
+although it was applied. It happens if the histories diverged before cluster version 3, or 128 elections of the partition or
+32 of the discarded branch ago. Branches are not recorded at version 2: a leader of 0.2.0 would omit its own, and lost
 writes would then count as retained.
 
-**Test.** `SalvageReinsertionTest.recordsNoRetainedWriteAfterElectionDuringLinkOutage` and `appliesWritesOfForkedDisk`, `LineageTest`.
+The first fix added no branch for an ordinary election. An independent test then recovered a deposed leader whose uncommitted
+entries had raised its clock, and its successor's writes counted as retained.
+
+The simulator found that a write which had lost to the other site got no record if a later local write followed it.
+`WriteOrder` no longer counts that write as its successor.
+
+**Test.** `SalvageReinsertionTest.recordsNoRetainedWriteAfterElectionDuringLinkOutage` and `appliesWritesOfForkedDisk`, `appliesWriteThatPrecedesUncommittedWriteOfSurvivor`, `LineageTest`, `WriteOrderTest`.

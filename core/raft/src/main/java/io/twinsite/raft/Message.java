@@ -11,6 +11,7 @@ sealed interface Message
                 Message.VoteGranted,
                 Message.Report,
                 Message.TermStarts,
+                Message.RetainedLog,
                 Message.EntryCopy {
     /** A message that opens the receiver's replica if needed, and that is answered if its term is stale. */
     sealed interface Request extends Message {}
@@ -72,6 +73,12 @@ sealed interface Message
     record EntryRequest(LogPosition last) implements Request {}
 
     record EntryCopy(LogPosition previous, LogEntry entry) implements Message {}
+
+    /**
+     * States that the sender's forced recovery kept its whole log, which ended at {@code last}. From cluster version 3,
+     * it precedes the sender's other messages until its first election.
+     */
+    record RetainedLog(LogPosition last) implements Message {}
 
     /** States that an entry appended after the receiver's boot was committed without the receiver. */
     record Admission(long barrierIndex) implements FromLeader {}

@@ -48,6 +48,7 @@ final class MessageCodec {
     private static final int ENTRY_REQUEST = 20;
     private static final int ENTRY_COPY = 21;
     private static final int ADMITTED_PROCESSES = 22;
+    private static final int RETAINED_LOG = 23;
 
     /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
     private static final long REQUESTED_SNAPSHOT_ID = 0;
@@ -130,6 +131,10 @@ final class MessageCodec {
                 previous.writeTo(writer);
                 writeEntry(writer, entry);
             }
+            case Message.RetainedLog(LogPosition last) -> {
+                writer.writeByte(RETAINED_LOG);
+                last.writeTo(writer);
+            }
             case AdmittedProcesses processes -> {
                 writer.writeByte(ADMITTED_PROCESSES);
                 processes.writeTo(writer);
@@ -176,6 +181,7 @@ final class MessageCodec {
                 LogPosition previous = LogPosition.readFrom(reader);
                 yield new Message.EntryCopy(previous, readEntry(reader, previous.term(), term));
             }
+            case RETAINED_LOG -> new Message.RetainedLog(LogPosition.readFrom(reader));
             case ADMITTED_PROCESSES -> AdmittedProcesses.readFrom(reader);
             case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);

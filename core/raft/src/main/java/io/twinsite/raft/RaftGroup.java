@@ -226,7 +226,7 @@ final class RaftGroup implements ReplicatedLog {
 
     private void receiveMessage(Peer sender, long term, Message message) {
         if (term > replica.getTerm()) {
-            advanceTerm(term);
+            advanceTerm(term, message);
         }
         if (salvage.isRunning()) {
             return;
@@ -337,6 +337,7 @@ final class RaftGroup implements ReplicatedLog {
             return;
         }
         leaveRoles();
+        replica.recordRetainedLog(!replica.isDamaged());
         if (replica.isDamaged()) {
             salvage.saveWrites(() -> lossAcceptance.acceptLoss(() -> startEpoch(membership)));
         } else {
@@ -386,6 +387,7 @@ final class RaftGroup implements ReplicatedLog {
             case ReportRequest() -> onReportRequest(sender);
             case Report report -> onReport(sender, report);
             case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkPositions(positions);
+            case Message.RetainedLog _ -> {}
             case AdmittedProcesses processes -> replica.mergeAdmittedProcesses(processes);
             case Message.EntryRequest request -> learnerEntries.onRequest(sender, request);
             case Message.EntryCopy copy -> {
@@ -530,28 +532,36 @@ final class RaftGroup implements ReplicatedLog {
         }
     }
 
-    private void advanceTerm(long term) {
+    private void advanceTerm(long term, Message message) {
         forgetLeader(0);
         election.abandonCampaign();
         if (RecoveryEpochs.isSameEpoch(term, replica.getTerm())) {
             replica.setTerm(term);
         } else {
             // A forced recovery elsewhere may have dropped entries that this replica has applied.
-            resetReplica(() -> replica.setTerm(term));
+            resetReplica(
+                    () -> replica.setTerm(term),
+                    message instanceof Message.RetainedLog(LogPosition last) && replica.isContainedIn(last));
         }
     }
 
     /** Discards the data, and then runs {@code onDiscarded}, once the writes that only this replica may hold are saved. */
     private void resetReplica(Runnable onDiscarded) {
+        resetReplica(onDiscarded, /* isRetainedBySurvivor= */ false);
+    }
+
+    private void resetReplica(Runnable onDiscarded, boolean isRetainedBySurvivor) {
         leaveRoles();
-        salvage.saveWrites(() -> {
-            forcedMembership = null; // It was planned for the discarded data.
-            recovery.markDiskUnverified();
-            recovery.forks.forgetFork();
-            discardData();
-            markHistoryUnconfirmed();
-            onDiscarded.run();
-        });
+        salvage.saveWrites(
+                () -> {
+                    forcedMembership = null; // It was planned for the discarded data.
+                    recovery.markDiskUnverified();
+                    recovery.forks.forgetFork();
+                    discardData();
+                    markHistoryUnconfirmed();
+                    onDiscarded.run();
+                },
+                isRetainedBySurvivor);
     }
 
     private void leaveRoles() {

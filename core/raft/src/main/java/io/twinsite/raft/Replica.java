@@ -49,6 +49,7 @@ final class Replica {
     private @Nullable LogPosition damagedLogEnd;
     private List<LogPosition> savedTermStarts;
     private AdmittedProcesses admittedProcesses;
+    private Message.@Nullable RetainedLog retainedLog;
 
     Replica(int groupId, RaftContext shard, StateMachine stateMachine) {
         this.groupId = groupId;
@@ -297,6 +298,20 @@ final class Replica {
         }
     }
 
+    /** Call before each forced recovery. {@code isIntact} is false if that recovery accepts a loss. */
+    void recordRetainedLog(boolean isIntact) {
+        boolean isWholeLogKept = isIntact && appliedIndex <= log.getLastIndex() && !lacksEntry();
+        retainedLog =
+                isWholeLogKept && shard.host.isVersion3Active() ? new Message.RetainedLog(log.getLastPosition()) : null;
+    }
+
+    /** Returns whether a log that ends at {@code otherLast} holds every entry that this replica has stored or applied. */
+    boolean isContainedIn(LogPosition otherLast) {
+        return log.getLastPosition().term() == otherLast.term()
+                && Math.max(log.getLastIndex(), appliedIndex) <= otherLast.index()
+                && damagedLogEnd == null;
+    }
+
     AdmittedProcesses getAdmittedProcesses() {
         return admittedProcesses;
     }
@@ -344,16 +359,18 @@ final class Replica {
     }
 
     void send(Peer peer, Message message) {
-        if (needsAdmittedProcesses(message)) {
-            send(peer, admittedProcesses);
+        Message prefix = findPrefix(message);
+        if (prefix != null) {
+            send(peer, prefix);
         }
         peer.send(new Envelope(groupId, historyId, term, message));
     }
 
     /** Sends {@code message} in the current term once all earlier writes are durable, unless the peer restarts first. */
     void sendWhenDurable(Peer peer, Message message) {
-        if (needsAdmittedProcesses(message)) {
-            sendWhenDurable(peer, admittedProcesses);
+        Message prefix = findPrefix(message);
+        if (prefix != null) {
+            sendWhenDurable(peer, prefix);
         }
         var envelope = new Envelope(groupId, historyId, term, message);
         long bootNonce = peer.getBootNonce();
@@ -542,11 +559,17 @@ final class Replica {
         return true;
     }
 
-    private boolean needsAdmittedProcesses(Message message) {
-        return !admittedProcesses.isEmpty()
-                && (message instanceof Message.VoteRequest
-                        || message instanceof Message.Report
-                        || message instanceof Message.SnapshotOffer);
+    /** Returns the message that must directly precede {@code message}, if any. */
+    private @Nullable Message findPrefix(Message message) {
+        boolean needsAdmittedProcesses = message instanceof Message.VoteRequest
+                || message instanceof Message.Report
+                || message instanceof Message.SnapshotOffer;
+        if (needsAdmittedProcesses && !admittedProcesses.isEmpty()) {
+            return admittedProcesses;
+        }
+        return retainedLog != null && isBootstrapping() && !(message instanceof Message.RetainedLog)
+                ? retainedLog
+                : null;
     }
 
     private boolean canApplyThrough(long maxIndex) {

@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves what only one replica may hold, before a forced recovery or a new history discards it. */
 public interface Salvage {
+    /** States, before any other call, that the undamaged survivor of a forced recovery holds all of this replica's entries. */
+    default void markRetainedBySurvivor() {}
+
     /** Receives each readable command that the state machine has not applied, before anything is saved. */
     default void previewEntry(byte[] payload) {}
 

@@ -21,10 +21,17 @@ final class SalvageRunner {
 
     /** Runs {@code discardData} once the replica's writes are saved, which is during this call if it has none. */
     void saveWrites(Runnable discardData) {
+        saveWrites(discardData, /* isRetainedBySurvivor= */ false);
+    }
+
+    void saveWrites(Runnable discardData, boolean isRetainedBySurvivor) {
         salvage = replica.hasData() ? replica.shard.host.startSalvage(replica.groupId) : null;
         if (salvage == null) {
             discardData.run();
             return;
+        }
+        if (isRetainedBySurvivor) {
+            salvage.markRetainedBySurvivor();
         }
         onSaved = discardData;
         nextPreviewIndex = Math.max(replica.log.getBaseIndex(), replica.stateMachine.getAppliedIndex()) + 1;

@@ -68,6 +68,7 @@ class FrameTest {
             new SnapshotChunk(14, 2, true, new byte[] {3}),
             new SnapshotProgress(14, 3),
             new Message.EntryRequest(POSITION),
+            new Message.RetainedLog(POSITION),
             new Message.EntryCopy(POSITION, new LogEntry(TERM, LogEntry.COMMAND, new byte[] {4})),
             new AdmittedProcesses(List.of(new AdmittedProcesses.Admitted(3, Long.MAX_VALUE, POSITION))),
             new Message.TermStarts(List.of(new LogPosition(3, 9), new LogPosition(1, 2))),

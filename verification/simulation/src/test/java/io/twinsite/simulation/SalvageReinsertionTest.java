@@ -272,6 +272,53 @@ class SalvageReinsertionTest {
                 .isEmpty();
     }
 
+    @Test
+    void appliesWriteThatPrecedesUncommittedWriteOfSurvivor() {
+        Runnable healLink = scenario.cutLink();
+        currentNodes.forEach(node -> node.getProcess().deliverToAllShards(shard -> shard.setDrained(true)));
+        scenario.waitUntil(() -> waitForLeader().node() == staleNode);
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        Replica deposedLeader = waitForLeader();
+        deposedLeader.process().setPaused(true);
+        var put = new Request.Write(keys.get(1), new Update.Put(0, "uncommitted".getBytes(UTF_8)), Condition.NONE);
+        deposedLeader.process().deliverInput(group.partition(), shard -> shard.submitRequest(put, _ -> {}));
+        cluster.getScheduler().runFor(Duration.ofSeconds(3));
+        putBody(EAST, keys.get(0), "unshipped");
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        currentNodes.forEach(SimulatedNode::cutPower);
+        deposedLeader.process().setPaused(false);
+        stopStaleNode();
+        forceRecovery();
+        healLink.run();
+
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(1), "uncommitted");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
+        assertBody(keys.get(0), "unshipped");
+    }
+
+    @Test
+    void savesNoConflictRecordsOfReplicaThatSurvivorContains() {
+        Runnable healLink = scenario.cutLink();
+        putBody(WEST, keys.get(0), "loser");
+        putBody(EAST, keys.get(0), "winner");
+        healLink.run();
+        scenario.waitUntil(() -> !listConflicts().isEmpty());
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        currentNodes.getLast().cutPower();
+        stopStaleNode();
+        SimulatedNode otherSurvivor = currentNodes.getFirst();
+
+        forceRecovery(List.of(otherSurvivor.getId().number(), staleNode.getId().number()));
+
+        assertThat(otherSurvivor.getSalvage().listFiles().stream().flatMap(List::stream))
+                .noneMatch(SalvagedItem.Conflict.class::isInstance);
+        assertThat(listConflicts()).hasSize(1);
+    }
+
     private NodeDisks copyDisks(SimulatedNode node) {
         return node.getDisks().copyDurableState(cluster.getScheduler().getRandom());
     }
@@ -289,15 +336,14 @@ class SalvageReinsertionTest {
     }
 
     private void forceRecovery() {
+        forceRecovery(List.of(staleNode.getId().number()));
+    }
+
+    private void forceRecovery(List<Integer> survivors) {
         staleNode.startProcess();
         staleNode
                 .getProcess()
-                .deliverInput(
-                        group.partition(),
-                        shard -> shard.getRaft()
-                                .forceRecovery(
-                                        group.partition(),
-                                        List.of(staleNode.getId().number())));
+                .deliverInput(group.partition(), shard -> shard.getRaft().forceRecovery(group.partition(), survivors));
         scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
     }
 

@@ -8,14 +8,14 @@ import io.twinsite.partition.state.Table;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Maintains a leader's {@link Lineage}. Every leadership that may have gone backward starts a branch, whether or not a
- * handshake later detects a loss.
+ * Maintains a leader's {@link Lineage}. Every leadership starts a branch: it may run on restored disks, or a forced
+ * recovery may later keep the uncommitted entries of the leader that it deposed.
  */
 public final class LineageRecorder {
     /** The key in {@link Table#REPLACED_STREAMS}, whose other keys have 8 bytes. */
     static final byte[] RECORD_KEY = {0};
 
-    private static final int MAX_BRANCH_COUNT = 256;
+    private static final int MAX_BRANCH_COUNT = 128;
     private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final LeaderState state;
@@ -25,10 +25,7 @@ public final class LineageRecorder {
     public LineageRecorder(LeaderState state) {
         this.state = state;
         this.lineage = Lineage.decode(state.getRecord(Table.REPLACED_STREAMS, RECORD_KEY));
-        if (state.getLog().isHistoryUnconfirmed()) {
-            startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
-        }
-        startFirstBranch();
+        startLeadershipBranch();
     }
 
     /** Also call it within the entry that lowers the hybrid clock to {@code startTimestamp}. */
@@ -45,13 +42,12 @@ public final class LineageRecorder {
         return lineage.findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
     }
 
-    // Two empty lineages prove nothing, because the histories may have diverged before cluster version 3.
-    private void startFirstBranch() {
-        if (lineage.branches().isEmpty()) {
+    // Histories without a common branch prove nothing, because they may have diverged before cluster version 3.
+    private void startLeadershipBranch() {
+        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
             startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
-        }
-        if (lineage.branches().isEmpty()) {
-            state.startTimer(ACTIVATION_POLL_NANOS, this::startFirstBranch);
+        } else {
+            state.startTimer(ACTIVATION_POLL_NANOS, this::startLeadershipBranch);
         }
     }
 }

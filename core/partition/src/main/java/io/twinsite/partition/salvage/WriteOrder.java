@@ -3,6 +3,7 @@ package io.twinsite.partition.salvage;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
+import io.twinsite.model.Version;
 import io.twinsite.partition.api.SalvagedItem;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class WriteOrder {
     private static final class KeyState {
         long lastTimestamp;
         long previousTimestamp;
+        long remoteTimestamp;
     }
 
     public WriteOrder(Site site) {
@@ -27,8 +29,10 @@ public final class WriteOrder {
     /** Receives each item in the first pass. */
     public void registerItem(SalvagedItem item) {
         if (item instanceof SalvagedItem.Write write && isLocalVersion(write.mutation())) {
-            statesByKey.computeIfAbsent(item.getKey(), _ -> new KeyState()).lastTimestamp =
-                    write.mutation().version().timestamp();
+            KeyState state = statesByKey.computeIfAbsent(item.getKey(), _ -> new KeyState());
+            state.lastTimestamp = write.mutation().version().timestamp();
+            state.remoteTimestamp =
+                    Math.max(state.remoteTimestamp, write.mutation().vector().getEntry(site.getPeer()));
         }
     }
 
@@ -43,8 +47,10 @@ public final class WriteOrder {
         if (isLocalVersion(write.mutation())) {
             state.previousTimestamp = timestamp;
         }
-        return new SalvagedItem.Write(
-                write.mutation(), seenTimestamp, state.lastTimestamp > timestamp, write.lineage());
+        // A write that is older than one of the other site has lost to it, whatever followed.
+        boolean hasSuccessor = state.lastTimestamp > timestamp
+                && write.mutation().version().isNewerThan(new Version(state.remoteTimestamp, site.getPeer()));
+        return new SalvagedItem.Write(write.mutation(), seenTimestamp, hasSuccessor, write.lineage());
     }
 
     private boolean isLocalVersion(Mutation write) {

@@ -32,7 +32,7 @@ public final class WriteSalvage implements Salvage {
     private static final int MAX_READS_PER_CALL = 16;
 
     /** Each saved write carries this many branches. */
-    private static final int MAX_BRANCH_COUNT = 16;
+    private static final int MAX_BRANCH_COUNT = 32;
 
     private final AppliedState state;
     private final SalvageStore store;
@@ -50,6 +50,7 @@ public final class WriteSalvage implements Salvage {
     private long firstUnreadableSequence = Long.MAX_VALUE;
     private long unreadableCount;
     private boolean hasSlot;
+    private boolean areConflictsOmitted;
     private SalvageStore.@Nullable SalvageFile file;
     private @Nullable Future<?> completion;
 
@@ -62,6 +63,12 @@ public final class WriteSalvage implements Salvage {
         this.backlog = state.getStorage().getMutationLog();
         this.shippedSequence = state.getHeader().getValue(HeaderField.TRIMMED_SEQUENCE);
         this.lastBacklogSequence = backlog.getLastSequence();
+    }
+
+    // The conflict log has no bound, so a needless copy could fill the disk of a replica that the quorum needs.
+    @Override
+    public void markRetainedBySurvivor() {
+        areConflictsOmitted = true;
     }
 
     // An omitted entry leaves the sequence too low, which only saves more.
@@ -173,7 +180,7 @@ public final class WriteSalvage implements Salvage {
 
     /** Returns whether no row remains. */
     private boolean saveTables() {
-        for (int readCount = 0; canRead(readCount) && !conflicts.isComplete(); readCount++) {
+        for (int readCount = 0; canRead(readCount) && !areTablesSaved(); readCount++) {
             saveItems(
                     queues.isComplete()
                             ? conflicts.readItems(
@@ -184,7 +191,11 @@ public final class WriteSalvage implements Salvage {
                                             .map(this::decodeQueueRow)
                                             .toList()));
         }
-        return conflicts.isComplete();
+        return areTablesSaved();
+    }
+
+    private boolean areTablesSaved() {
+        return areConflictsOmitted ? queues.isComplete() : conflicts.isComplete();
     }
 
     private boolean canRead(int readCount) {
