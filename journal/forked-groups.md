@@ -19,12 +19,13 @@ Test: `ForkedGroupTest`.
 
 ## Forks that went unnoticed
 
-A later independent test replaced a branch without salvage in three ways.
+A later independent test and the simulator replaced a branch without salvage in four ways.
 
 | Cause | Fix |
 |---|---|
 | A replica kept only its last 16 term boundaries | Every fork begins with skipped terms, so `TermBoundaries` keeps only the last 32 skips. A replica that is older than those counts as forked |
 | A snapshot erased the boundaries, and its offer could overtake the report | The offer carries them |
+| The first election after a bootstrap skipped no terms, even on a restored disk | It skips them if the replica has restarted |
 | A restarted replica knew only its flushed entries to be committed | It stores its commit position every election timeout, in one log batch per shard |
 
 A replica that has missed 32 restarts or failed elections of its group is therefore salvaged although it may not be forked.

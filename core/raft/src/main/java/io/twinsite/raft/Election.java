@@ -176,7 +176,10 @@ final class Election {
 
     private void startVote() {
         long wallSeconds = TimeUnit.MILLISECONDS.toSeconds(shard.getWallMillis());
-        boolean mayRepeatTerms = mayFollowRestart && replica.getDiskState() != DiskState.BOOTSTRAPPING;
+        // A bootstrap entry from before the boot may be on an old disk.
+        boolean hasJustBootstrapped = replica.getDiskState() == DiskState.BOOTSTRAPPING
+                && replica.log.getRecoveredIndex() < replica.log.getLastIndex();
+        boolean mayRepeatTerms = mayFollowRestart && !hasJustBootstrapped;
         replica.setTerm(
                 mayRepeatTerms
                         ? RecoveryEpochs.createTermAfterRestart(replica.getTerm(), wallSeconds)

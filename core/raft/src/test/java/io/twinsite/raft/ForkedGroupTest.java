@@ -230,6 +230,26 @@ class ForkedGroupTest {
     }
 
     @Test
+    void salvagesForkOfCopyThatPrecedesFirstElection() {
+        commitAndFlush(1);
+        cluster.network.isolateNode(1);
+        cluster.getNode(1).raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+        cluster.loop.advanceTime(1_000);
+        List<Disk> copies = copyInitialDisks();
+        cluster.network.healLinks();
+        commitAndFlush(10);
+        Disk abandonedDisk = cluster.getNode(3).copyDisk();
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(20);
+        long salvageCount = cluster.getEventCount("salvage started");
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isEqualTo(salvageCount + 1);
+    }
+
+    @Test
     void salvagesNoReplicaThatHasMissedManyTerms() {
         commitAndFlush(1);
         Disk oldDisk = cluster.getNode(3).copyDisk();
