@@ -164,7 +164,7 @@ public final class Shard implements AutoCloseable {
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
-        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget());
+        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget(), clock);
         inboundRate = new InboundRate(siteSpace, raft, clock, id.count());
         storeContext.setMergeSpaceFinder(spaceAdmission::getMergeSpace);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);

@@ -1,5 +1,6 @@
 package io.twinsite.shard.space;
 
+import io.twinsite.model.NodeClock;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response.Failure;
@@ -8,16 +9,23 @@ import io.twinsite.partition.shard.BacklogBudget;
 import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.raft.MultiRaft;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Decides what one shard's leaders admit, and what its followers store, while disks of the site are full. */
 public final class SpaceAdmission {
+    /** A site whose backlog has drained has room for a moment, until the other site's backlog fills it again. */
+    private static final long RESERVE_SHARING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final SiteSpace site;
     private final MultiRaft raft;
     private final BacklogBudget backlog;
+    private final NodeClock clock;
     private boolean isSharingReserve;
+    private long lastFullNanos;
 
-    public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog) {
+    public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog, NodeClock clock) {
+        this.clock = clock;
         this.site = site;
         this.raft = raft;
         this.backlog = backlog;
@@ -46,7 +54,12 @@ public final class SpaceAdmission {
      * partition that assists the recovery of the other site, which refuses reads until the merge ends.
      */
     public boolean canReceiveStream(int partition, BooleanSupplier isAssistingRecovery) {
-        isSharingReserve = site.hasFullNode() && (isSharingReserve || backlog.isOverdue());
+        if (site.hasFullNode()) {
+            isSharingReserve |= backlog.isOverdue();
+            lastFullNanos = clock.getMonotonicNanos();
+        } else if (isSharingReserve) {
+            isSharingReserve = clock.getMonotonicNanos() - lastFullNanos < RESERVE_SHARING_TIMEOUT_NANOS;
+        }
         return !site.hasFullNode()
                 || hasQuorumBelow(
                         partition,
