@@ -8,6 +8,10 @@ retained local write got a false record if its key had been purged and created a
 **Cause.** `SalvagedWriteResolver` recognized a loser only by a current local version, and a purge only by an absent key.
 
 **Fix.** A queued write of the other site is recorded if the vector holds a newer local write. A retained write at or below the
-purge floor is skipped. The first rule can record a write that the partition had applied before that local write.
+purge floor is skipped.
 
-**Test.** `SalvageReinsertionTest.recordsQueuedLoserWhoseSiteHasWrittenKeyAgain` and `recordsNoRetainedWriteWhoseKeyWasPurgedAndCreatedAgain`.
+An independent test showed that the first rule recorded writes which the survivor had queued too, and applied. Each branch of the
+lineage therefore holds its checkpoint, and writes up to the common one are skipped.
+
+**Test.** `SalvageReinsertionTest.recordsQueuedLoserWhoseSiteHasWrittenKeyAgain` and `recordsNoRetainedWriteWhoseKeyWasPurgedAndCreatedAgain`,
+and `recordsNoQueuedWriteOfOtherSiteThatSurvivorHasApplied`.

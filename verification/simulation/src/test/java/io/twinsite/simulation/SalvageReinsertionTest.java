@@ -319,6 +319,26 @@ class SalvageReinsertionTest {
         assertThat(listConflicts()).hasSize(1);
     }
 
+    @Test
+    void recordsNoQueuedWriteOfOtherSiteThatSurvivorHasApplied() {
+        putBody(EAST, keys.get(0), "initial");
+        assertThat(scenario.executeRequest(EAST, new Request.Lock(keys.get(0), 15_000)))
+                .isInstanceOf(Response.LockGranted.class);
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        putBody(WEST, keys.get(0), "queued");
+        stopStaleNode();
+        recoverOnStaleNode();
+        cluster.getScheduler().runFor(Duration.ofSeconds(30));
+        assertBody(keys.get(0), "queued");
+        putBody(EAST, keys.get(0), "later");
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
+    }
+
     private NodeDisks copyDisks(SimulatedNode node) {
         return node.getDisks().copyDurableState(cluster.getScheduler().getRandom());
     }

@@ -3,6 +3,7 @@ package io.twinsite.partition.api;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 public record Lineage(List<Branch> branches) {
     public static final Lineage EMPTY = new Lineage(List.of());
 
-    /** Every write of the branch arrived after {@code startTimestamp}. {@code id} is random. */
-    public record Branch(long id, long startTimestamp) {}
+    /**
+     * {@code id} is random. Every local write of the branch arrived after {@code startTimestamp}, and every write of the other
+     * site follows {@code startCheckpoint} in its stream.
+     */
+    public record Branch(long id, long startTimestamp, long startCheckpoint) {}
 
     /** A null {@code bytes} stands for a partition without a branch. */
     public static Lineage decode(byte @Nullable [] bytes) {
@@ -22,7 +26,7 @@ public record Lineage(List<Branch> branches) {
             return EMPTY;
         }
         var reader = new ByteReader(bytes);
-        return new Lineage(Stream.generate(() -> new Branch(reader.readLong(), reader.readLong()))
+        return new Lineage(Stream.generate(() -> new Branch(reader.readLong(), reader.readLong(), reader.readVarLong()))
                 .limit(reader.readCount())
                 .toList());
     }
@@ -33,6 +37,7 @@ public record Lineage(List<Branch> branches) {
         for (Branch branch : branches) {
             writer.writeLong(branch.id());
             writer.writeLong(branch.startTimestamp());
+            writer.writeVarLong(branch.startCheckpoint());
         }
         return writer.toByteArray();
     }
@@ -51,13 +56,22 @@ public record Lineage(List<Branch> branches) {
      * no branch. {@code clockTimestamp} is the present hybrid clock of this history.
      */
     public long findCommonTimestamp(Lineage other, long clockTimestamp) {
+        return findCommonValue(other, Branch::startTimestamp, clockTimestamp);
+    }
+
+    /** As {@link #findCommonTimestamp}, for the sequences of the other site's writes. */
+    public long findCommonCheckpoint(Lineage other, long checkpoint) {
+        return findCommonValue(other, Branch::startCheckpoint, checkpoint);
+    }
+
+    private long findCommonValue(Lineage other, ToLongFunction<Branch> startValue, long presentValue) {
         for (int otherIndex = other.branches.size() - 1; otherIndex >= 0; otherIndex--) {
             int index = branches.lastIndexOf(other.branches.get(otherIndex));
             if (index >= 0) {
                 // A branch starts below its predecessor if the clock returned from the future.
                 return Stream.concat(streamSuccessors(index), other.streamSuccessors(otherIndex))
-                        .mapToLong(Branch::startTimestamp)
-                        .reduce(clockTimestamp, Math::min);
+                        .mapToLong(startValue)
+                        .reduce(presentValue, Math::min);
             }
         }
         return 0;

@@ -33,8 +33,8 @@ public final class SalvagedWriteResolver {
         this.conflicts = conflicts;
     }
 
-    /** This history has every write of the item's replica up to {@code retainedTimestamp}. */
-    public void resolveWrite(SalvagedItem.Write item, long retainedTimestamp) {
+    /** This history has the replica's local writes up to {@code retainedTimestamp}, and the others up to {@code retainedCheckpoint}. */
+    public void resolveWrite(SalvagedItem.Write item, long retainedTimestamp, long retainedCheckpoint) {
         Mutation write = item.mutation();
         Version version = write.version();
         DocumentMetadata current = documents.getMetadata(write.key());
@@ -42,7 +42,9 @@ public final class SalvagedWriteResolver {
             // The stream or the merge has delivered the other site's winners, but a merge omits replaced versions.
             Site localSite = state.getContext().getSite();
             var latestLocalVersion = new Version(current.vector().getEntry(localSite), localSite);
-            if (current.vector().coversVersion(version) && latestLocalVersion.isNewerThan(version)) {
+            if (write.sequence() > retainedCheckpoint
+                    && current.vector().coversVersion(version)
+                    && latestLocalVersion.isNewerThan(version)) {
                 recordLoser(write, current.version(), current.vector());
             }
             return;

@@ -31,7 +31,8 @@ public final class LineageRecorder {
     /** Also call it within the entry that lowers the hybrid clock to {@code startTimestamp}. */
     public void startBranch(long startTimestamp) {
         if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            var branch = new Lineage.Branch(state.getContext().getRandom().nextLong(), startTimestamp);
+            var branch = new Lineage.Branch(
+                    state.getContext().getRandom().nextLong(), startTimestamp, state.getValue(HeaderField.CHECKPOINT));
             lineage = lineage.withBranch(branch).retainLatest(MAX_BRANCH_COUNT);
             state.putRecord(Table.REPLACED_STREAMS, RECORD_KEY, lineage.encode());
         }
@@ -40,6 +41,11 @@ public final class LineageRecorder {
     /** Returns the timestamp up to which this history holds every write of a replica with {@code discardedLineage}. */
     long findRetainedTimestamp(Lineage discardedLineage) {
         return lineage.findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
+    }
+
+    /** Returns the sequence up to which this history and {@code discardedLineage} received the same stream. */
+    long findRetainedCheckpoint(Lineage discardedLineage) {
+        return lineage.findCommonCheckpoint(discardedLineage, state.getValue(HeaderField.CHECKPOINT));
     }
 
     // Histories without a common branch prove nothing, because they may have diverged before cluster version 3.

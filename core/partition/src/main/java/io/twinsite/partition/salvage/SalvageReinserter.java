@@ -100,7 +100,10 @@ public final class SalvageReinserter {
     private void reinsertItem(SalvagedItem item) {
         switch (item) {
             case SalvagedItem.Write write ->
-                resolver.resolveWrite(write, lineage.findRetainedTimestamp(write.lineage()));
+                resolver.resolveWrite(
+                        write,
+                        lineage.findRetainedTimestamp(write.lineage()),
+                        lineage.findRetainedCheckpoint(write.lineage()));
             case SalvagedItem.Conflict(var conflict) -> {
                 state.raiseValue(
                         HeaderField.REINSERTED_TIMESTAMP,
