@@ -64,7 +64,7 @@ public final class Simulation {
             SortedMap<String, Long> coverage,
             @Nullable Throwable failure) {}
 
-    private Simulation(long seed, int nodesPerSite, Consumer<String> logger) {
+    private Simulation(long seed, int nodesPerSite, boolean hasNewerDisks, Consumer<String> logger) {
         this.logger = logger;
         scheduler = new Scheduler(seed);
         var profile = Profile.ofSeed(seed);
@@ -78,12 +78,21 @@ public final class Simulation {
         workload = new Workload(cluster, invariants);
         workload.scheduleBurst(profile);
         faults = new FaultInjector(
-                cluster, isPlanned, invariants::recordDisaster, message -> logger.accept(formatTime() + message));
+                cluster,
+                isPlanned,
+                hasNewerDisks,
+                invariants::recordDisaster,
+                message -> logger.accept(formatTime() + message));
     }
 
     /** Runs {@code seed}; {@code nodesPerSite} is 0 to let the seed choose. {@code logger} gets the settings and faults. */
     public static Result runSeed(long seed, int nodesPerSite, Consumer<String> logger) {
-        var simulation = new Simulation(seed, nodesPerSite, logger);
+        return runSeed(seed, nodesPerSite, /* hasNewerDisks= */ false, logger);
+    }
+
+    /** With {@code hasNewerDisks}, the run's disaster is a restore after which newer disks return. */
+    static Result runSeed(long seed, int nodesPerSite, boolean hasNewerDisks, Consumer<String> logger) {
+        var simulation = new Simulation(seed, nodesPerSite, hasNewerDisks, logger);
         logger.accept(simulation.cluster.getSettings().toString());
         Throwable failure = null;
         try {

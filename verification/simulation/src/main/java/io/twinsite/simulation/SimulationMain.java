@@ -41,6 +41,11 @@ public final class SimulationMain implements Callable<Integer> {
     @Nullable
     Profile profile;
 
+    @Option(
+            names = "--newer-disk",
+            description = "Restore a site in each run, and return disks from before the restore.")
+    boolean hasNewerDisks;
+
     @Option(names = "--threads", paramLabel = "N", description = "The number of seeds that run at once.")
     int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -101,7 +106,7 @@ public final class SimulationMain implements Callable<Integer> {
                 offset < seedCount && failureCount.get() < maxFailureCount;
                 offset = startedCount.getAndIncrement()) {
             if (profile == null || profile == Profile.ofSeed(firstSeed + offset)) {
-                reportResult(Simulation.runSeed(firstSeed + offset, nodesPerSite, logger));
+                reportResult(Simulation.runSeed(firstSeed + offset, nodesPerSite, hasNewerDisks, logger));
             }
         }
     }

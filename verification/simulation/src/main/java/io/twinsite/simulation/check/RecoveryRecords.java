@@ -52,6 +52,10 @@ final class RecoveryRecords implements Invariant {
         if (history.isIntact(replica.group()) || history.isLatestDisaster(Disaster.Kind.PARTIAL)) {
             return;
         }
+        if (replica.hasDiscardedState()) {
+            cursors.remove(replica.partition());
+            return;
+        }
         try {
             readChanges(replica);
         } catch (DamagedDocumentException | DamagedPartitionException _) {

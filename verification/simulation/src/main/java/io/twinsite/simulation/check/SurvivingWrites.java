@@ -103,11 +103,24 @@ final class SurvivingWrites implements Invariant {
                     .toList();
             for (int index = 0; index < writes.size(); index++) {
                 Mutation write = writes.get(index);
-                if (index + 1 == writes.size() || !isDirectSuccessor(writes.get(index + 1), write)) {
+                boolean isReplaced = index + 1 < writes.size() && isDirectSuccessor(writes.get(index + 1), write);
+                if (!isReplaced && !hasSalvagedSuccessor(write)) {
                     checkVerdict(source, write);
                 }
             }
         }
+    }
+
+    /** Of one site's salvaged writes to a key, only the last gets a verdict. */
+    private boolean hasSalvagedSuccessor(Mutation write) {
+        Site site = write.version().site();
+        return !history.isIntact(site, write.key())
+                && cluster.getNodes(site).stream()
+                        .flatMap(node -> node.getSalvage().listWrites().stream()
+                                .filter(other -> other.key().equals(write.key())
+                                        && other.version().site() == site)
+                                .dropWhile(other -> !other.version().equals(write.version())))
+                        .anyMatch(other -> other.version().isNewerThan(write.version()));
     }
 
     private static boolean isDirectSuccessor(Mutation successor, Mutation write) {

@@ -32,6 +32,7 @@ public final class SimulatedNode {
     private boolean hadDamage;
     private boolean hadForkedDisks;
     private long diskId;
+    private long earliestStartNanos;
     private long lastDataLossNanos;
 
     SimulatedNode(SimulatedCluster cluster, NodeId id, int index) {
@@ -132,6 +133,12 @@ public final class SimulatedNode {
         startIfEnabled();
     }
 
+    /** Delays every start of the process until {@code duration} has passed. */
+    public void preventStart(Duration duration) {
+        earliestStartNanos = scheduler.getNowNanos() + duration.toNanos();
+        scheduler.scheduleAfter(duration.toNanos(), this::startIfEnabled);
+    }
+
     /** Kills the process. Its unsynced writes stay in the page cache. */
     public void killProcess() {
         isEnabled = false;
@@ -201,7 +208,7 @@ public final class SimulatedNode {
     }
 
     private void startIfEnabled() {
-        if (!isEnabled || process != null) {
+        if (!isEnabled || process != null || scheduler.getNowNanos() < earliestStartNanos) {
             return;
         }
         try {

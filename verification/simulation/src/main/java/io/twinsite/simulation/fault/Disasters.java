@@ -24,6 +24,11 @@ final class Disasters {
     private static final Duration CUT_DURATION = Duration.ofSeconds(4);
     private static final Duration MIN_DISASTER_INTERVAL = Duration.ofSeconds(6);
     private static final Duration BACKLOG_RESTORE_DELAY = Duration.ofSeconds(7);
+    private static final Duration LATEST_RESTORE_TIME = Duration.ofSeconds(9);
+
+    /** Forks are told apart by terms that count wall seconds, and each election adds one. */
+    private static final Duration RESTORE_DURATION = Duration.ofSeconds(4);
+
     private static final int OVERRIDE_COUNT = 8;
 
     private final SimulatedCluster cluster;
@@ -63,6 +68,18 @@ final class Disasters {
             faults.clear();
         }
         faults.add(fault);
+    }
+
+    /** Adds one restore of the site, and the return of disks from before it. They are a third of the {@code faults}. */
+    void addNewerDiskFaults(List<Fault> faults) {
+        int copyCount = 1 + faults.size() / 4;
+        faults.addAll(
+                Collections.nCopies(copyCount, new Fault("site_restore_before_newer_disk", _ -> restoreSiteOnce())));
+        faults.addAll(Collections.nCopies(
+                copyCount,
+                new Fault(
+                        "newer_disk",
+                        _ -> diskFaults.attachForkedDisks(scheduler.pickElement(cluster.getNodes(site))))));
     }
 
     /** Occurs once per run, and forces a recovery unless the nodes return first. */
@@ -117,11 +134,23 @@ final class Disasters {
         });
     }
 
-    /** Occurs once per run, because the checkers record a site's history only until its first disaster. */
+    /** Occurs once per run, because {@code RecoveryReads} compares with the site's history before its first disaster. */
     private Runnable restoreSiteWithLink() {
         return disasterNanos == 0 && isDisasterDue()
                 ? restartSite(Kind.RESTORE_WITH_LINK, backups::restoreSite)
                 : Fault.SKIPPED;
+    }
+
+    /** Leaves the site time to recover, after which nodes return with the disks that they had before the restore. */
+    private Runnable restoreSiteOnce() {
+        long nowNanos = scheduler.getNowNanos();
+        if (disasterNanos > 0 || nowNanos < RESTORE_DURATION.toNanos() || nowNanos > LATEST_RESTORE_TIME.toNanos()) {
+            return Fault.SKIPPED;
+        }
+        Runnable startNodes = restartSite(Kind.RESTORE, backups::restoreSite);
+        cluster.getNodes(site).forEach(node -> node.preventStart(RESTORE_DURATION));
+        startNodes.run();
+        return Fault.NO_UNDO;
     }
 
     /** Returns whether the site has had time to take writes since the start, and since the latest disaster. */

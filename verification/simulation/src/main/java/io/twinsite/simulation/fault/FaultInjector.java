@@ -40,7 +40,11 @@ public final class FaultInjector {
      * whole.
      */
     public FaultInjector(
-            SimulatedCluster cluster, boolean isPlanned, Consumer<Disaster> disasterListener, Consumer<String> logger) {
+            SimulatedCluster cluster,
+            boolean isPlanned,
+            boolean hasNewerDisks,
+            Consumer<Disaster> disasterListener,
+            Consumer<String> logger) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.logger = logger;
@@ -61,7 +65,9 @@ public final class FaultInjector {
         }
         double enabledShare = scheduler.getRandom().nextDouble(0.15, 0.8);
         faults.removeIf(_ -> !scheduler.drawBoolean(enabledShare));
-        if (scheduler.drawBoolean(DISASTER_RUN_PROBABILITY)) {
+        if (hasNewerDisks) {
+            new Disasters(cluster, backups, diskFaults, disasterListener).addNewerDiskFaults(faults);
+        } else if (scheduler.drawBoolean(DISASTER_RUN_PROBABILITY)) {
             new Disasters(cluster, backups, diskFaults, disasterListener).addRandomFault(faults);
         }
     }
