@@ -11,11 +11,15 @@ nothing, so a failover loses all of it or none. Local writes to keys whose bodie
 such a write and its successor would make the successor lose after its predecessor had counted as applied. Shorter ranges
 would have omitted fewer bodies, and would not split those that the backlog has already discarded.
 
+A review of this fix found that a holder's write waited too, so its lock could expire. It now passes, and its key's waiting
+writes get a retryable refusal, because they must not land after it.
+
 **Cost.** While a range spans turns, more than 128 waiting writes to its keys get a retryable refusal, and the shard's other
 ranges wait.
 
 **Still open.** The first test of this bug also had 170 KB of bodies behind the range. At that speed, reading those frames takes
 over 500 ms before any of them is resolved, which deposes the leader once or twice, until the followers' timeouts have doubled.
+A range of 2,500 writes to a locked document, whose queue entries make one log entry of about 200 KB, also deposed the leader.
 Heartbeats between the frames would not help, because they must echo Raft frames that are queued behind them.
 
 **Tests.** `SlowTargetTest`, and `SlowReceiverTest`, which is expected to fail.

@@ -11,6 +11,9 @@ full node stayed a learner, although another node had room.
 all its incoming moves, at the site's mean replica size. It is cancelled if the receiver falls below 1.06 times the reserve.
 `add-node` and `remove-node` name the nodes that lack space.
 
+A review of this fix found that a partition far above the mean was sent to the same node after each cancellation. The
+coordinator now avoids that pair for 10 minutes.
+
 **Cost.** A partition keeps two live replicas until some node has room.
 
 **Test.** `PlacementSpaceTest`.

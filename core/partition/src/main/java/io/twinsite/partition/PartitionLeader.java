@@ -96,7 +96,6 @@ final class PartitionLeader {
         var identity = new StreamIdentity(state);
         var branchRenewal = new BranchRenewal(state, identity);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
-        rangeGuard = new RangeGuard(state, this::submit);
         damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
         var localWriter = new LocalWriter(
                 state,
@@ -118,6 +117,7 @@ final class PartitionLeader {
                 conflicts.getWinners(),
                 resolver::resolveMutation));
 
+        rangeGuard = new RangeGuard(state, this::submit, locks::isReleaseByHolder);
         conflictPurger = new ConflictPurger(state, replies, conflicts);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
+import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
@@ -78,6 +79,46 @@ class PlacementSpaceTest {
                                     .isMember(nodes.getLast().getId().number())))
                     .as("groups that include the dead node")
                     .isEmpty();
+        }
+    }
+
+    @Nested
+    class OneLargePartition {
+        @RegisterExtension
+        final ScenarioCluster scenario = createScenario(4, 16);
+
+        @Test
+        void repeatsNoMoveThatRanOutOfSpace() {
+            SimulatedCluster cluster = scenario.getCluster();
+            GroupId group = cluster.getGroup(EAST, ScenarioCluster.createKey(0));
+            IntStream.iterate(0, index -> index + 1)
+                    .filter(index -> cluster.getGroup(EAST, ScenarioCluster.createKey(index))
+                            .equals(group))
+                    .limit(800)
+                    .forEach(index -> scenario.putDocument(EAST, index));
+            scenario.waitUntilQuiescent();
+            var membership =
+                    cluster.findLeader(group).orElseThrow().getRaftStatus().membership();
+            for (SimulatedNode node : cluster.getNodes(EAST)) {
+                if (!membership.isMember(node.getId().number())) {
+                    node.getVolume().limitCapacity(RESERVE_BYTES * 9 / 4);
+                }
+            }
+            cluster.getNodes(EAST).get(membership.voters().getLast() - 1).killProcess();
+
+            int moveCount = 0;
+            boolean hadLearner = false;
+            for (int step = 0; step < 8000; step++) {
+                cluster.getScheduler().runFor(Duration.ofMillis(10));
+                boolean hasLearner = cluster.findLeader(group)
+                        .filter(leader ->
+                                !leader.getRaftStatus().membership().learners().isEmpty())
+                        .isPresent();
+                moveCount += hasLearner && !hadLearner ? 1 : 0;
+                hadLearner = hasLearner;
+            }
+
+            assertThat(moveCount).isOne();
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
@@ -14,6 +15,7 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Profile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -31,7 +33,7 @@ class SlowTargetTest {
     /** In one turn, the range would outlast the election timeout. */
     @Test
     void keepsLeadershipWhileResolvingLongRange() {
-        Runnable healLink = writeBacklog();
+        Runnable healLink = writeBacklog(SMALL_WRITE_COUNT);
         long expectedTerm = getTargetTerm();
 
         healLink.run();
@@ -45,7 +47,7 @@ class SlowTargetTest {
     /** A write in the middle would make the range's successor lose, after its predecessors counted as applied. */
     @Test
     void delaysLocalWriteUntilRangeEnds() {
-        startRange();
+        startRange(writeBacklog(SMALL_WRITE_COUNT));
 
         assertThat(scenario.sendRequest(Site.WEST, scenario.createPut(0))).isInstanceOf(Response.Written.class);
 
@@ -54,8 +56,31 @@ class SlowTargetTest {
     }
 
     @Test
+    void acceptsHoldersWriteAheadOfWritesThatWaitForRange() {
+        Runnable healLink = writeBacklog(/* smallWriteCount= */ 0);
+        var key = ScenarioCluster.createKey(0);
+        scenario.putDocument(Site.WEST, 0);
+        var lock = (Response.LockGranted) scenario.executeRequest(Site.WEST, new Request.Lock(key, 30_000));
+        startRange(healLink);
+
+        var update = new Update.Put(0, new byte[1]);
+        var responses = new ArrayList<Response>();
+        var partition = getTargetLeader().partition();
+        IntStream.range(0, 200)
+                .forEach(_ -> partition.submit(new Request.Write(key, update, Condition.NONE), responses::add));
+        var holderResponses = new ArrayList<Response>();
+        partition.submit(new Request.Write(key, update, Condition.ofCas(lock.token())), holderResponses::add);
+
+        scenario.waitUntil(() -> !holderResponses.isEmpty());
+        assertThat(holderResponses.getFirst()).isInstanceOf(Response.Written.class);
+        assertThat(responses)
+                .hasSize(200)
+                .allMatch(response -> ScenarioCluster.hasError(response, ErrorCode.OVERLOADED));
+    }
+
+    @Test
     void commitsNothingOfRangeWhoseLeaderFails() {
-        startRange();
+        startRange(writeBacklog(SMALL_WRITE_COUNT));
         Runnable healLink = scenario.cutLink();
         cluster.getScheduler().runFor(Duration.ofMillis(300));
 
@@ -71,7 +96,7 @@ class SlowTargetTest {
 
     @Test
     void completesRangeAfterLinkFails() {
-        startRange();
+        startRange(writeBacklog(SMALL_WRITE_COUNT));
 
         var _ = scenario.cutLink();
 
@@ -80,10 +105,10 @@ class SlowTargetTest {
     }
 
     /** Returns the action that heals the link. */
-    private Runnable writeBacklog() {
+    private Runnable writeBacklog(int smallWriteCount) {
         Runnable healLink = scenario.cutLink();
         var put = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, new byte[0]), Condition.NONE);
-        IntStream.range(0, SMALL_WRITE_COUNT).forEach(_ -> scenario.executeRequest(Site.EAST, put));
+        IntStream.range(0, smallWriteCount).forEach(_ -> scenario.executeRequest(Site.EAST, put));
         IntStream.range(0, LARGE_WRITE_COUNT).forEach(_ -> scenario.putDocument(Site.EAST, 0));
         cluster.setCpuSlowdownFactor(Profile.OVERLOAD.getCpuSlowdownFactor());
         cluster.getNodes(Site.WEST).forEach(SimulatedNode::killProcess);
@@ -92,8 +117,8 @@ class SlowTargetTest {
         return healLink;
     }
 
-    private void startRange() {
-        writeBacklog().run();
+    private void startRange(Runnable healLink) {
+        healLink.run();
         var stream = getTargetLeader().partition().getInboundStream();
         scenario.waitUntil(() -> stream.getAcceptedSequence() > 0);
         assertThat(stream.getAcceptedSequence()).isLessThan(SMALL_WRITE_COUNT / 4);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Keeps a range of rule 9 atomic while its resolution spans several turns. Nothing of it is proposed meanwhile, and no
@@ -27,14 +28,23 @@ public final class RangeGuard {
             "too many writes wait for the other site's writes to their documents: request_count exceeds limit="
                     + MAX_WAITING_REQUESTS);
 
+    private static final Response.Failure OVERTAKEN_BY_HOLDER = new Response.Failure(
+            ErrorCode.OVERLOADED,
+            "the lock holder's request arrived while this one waited for the other site's writes");
+
     private record Waiter(Request request, Consumer<Response> callback) {}
 
     private final LeaderState state;
     private final BiConsumer<Request, Consumer<Response>> submitter;
+    private final Predicate<Request> isReleaseByHolder;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Key> guardedKeys = new HashSet<>();
 
-    public RangeGuard(LeaderState state, BiConsumer<Request, Consumer<Response>> submitter) {
+    public RangeGuard(
+            LeaderState state,
+            BiConsumer<Request, Consumer<Response>> submitter,
+            Predicate<Request> isReleaseByHolder) {
+        this.isReleaseByHolder = isReleaseByHolder;
         this.state = state;
         this.submitter = submitter;
     }
@@ -60,6 +70,11 @@ public final class RangeGuard {
         if (guardedKeys.isEmpty() || request instanceof Request.Get || !guardedKeys.contains(request.key())) {
             return false;
         }
+        // The writes of the range are still in a locked document's queue, so the holder's precedes them all.
+        if (isReleaseByHolder.test(request)) {
+            refuseWaiters(request.key());
+            return false;
+        }
         if (waiters.size() < MAX_WAITING_REQUESTS) {
             waiters.add(new Waiter(request, callback));
         } else {
@@ -71,6 +86,14 @@ public final class RangeGuard {
     /** Redirects the waiting requests. The leadership must have ended. */
     public void close() {
         releaseWaiters();
+    }
+
+    // They arrived under the lock, and would otherwise replace the holder's write instead of losing to it.
+    private void refuseWaiters(Key key) {
+        Predicate<Waiter> hasKey = waiter -> waiter.request().key().equals(key);
+        List<Waiter> refused = waiters.stream().filter(hasKey).toList();
+        waiters.removeIf(hasKey);
+        refused.forEach(waiter -> waiter.callback().accept(OVERTAKEN_BY_HOLDER));
     }
 
     private void releaseWaiters() {

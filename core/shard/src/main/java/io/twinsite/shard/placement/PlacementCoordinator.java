@@ -39,6 +39,7 @@ public final class PlacementCoordinator {
     private final NodeClock clock;
     private final Supplier<SortedMap<Integer, SiteMember>> members;
     private final LoadHistory loadHistory = new LoadHistory();
+    private final CancelledMoves cancelledMoves = new CancelledMoves();
 
     /** Kept on every node, so that a new coordinator does not restart the replacement delay. */
     private final Map<Integer, Long> lastContactNanosByNode = new HashMap<>();
@@ -78,9 +79,11 @@ public final class PlacementCoordinator {
     }
 
     public synchronized Plan createPlan(SiteReplicas replicas) {
+        cancelledMoves.recordReports(replicas, clock.getMonotonicNanos());
         haveReplicasMoved |= replicas.hasMovingPartition();
         SortedMap<Integer, PlacementNode> nodes = describeReportedNodes(replicas);
-        List<PlacementOrder> orders = PlacementPlanner.planOrders(replicas, nodes, layout, haveReplicasMoved);
+        List<PlacementOrder> orders =
+                PlacementPlanner.planOrders(replicas, nodes, layout, cancelledMoves, haveReplicasMoved);
         long nowNanos = clock.getMonotonicNanos();
         if (!orders.isEmpty() || replicas.countLeaderlessPartitions() > 0) {
             loadHistory.clearSamples();
@@ -96,7 +99,8 @@ public final class PlacementCoordinator {
     /** Returns the number of partitions whose replicas a plan would change now. */
     public synchronized int countChangingPartitions(SiteReplicas replicas) {
         return (int)
-                PlacementPlanner.planOrders(replicas, describeReportedNodes(replicas), layout, haveReplicasMoved)
+                PlacementPlanner.planOrders(
+                                replicas, describeReportedNodes(replicas), layout, cancelledMoves, haveReplicasMoved)
                         .stream()
                         .map(PlacementOrder::partition)
                         .distinct()

@@ -47,6 +47,7 @@ public final class PlacementPlanner {
     private final SortedMap<Integer, PlacementNode> nodes;
     private final List<Integer> availableNodes;
     private final ReceiverSpace space;
+    private final CancelledMoves cancelledMoves;
     private final Assignment assignment;
     private final int minLoad;
     private final int maxLoad;
@@ -57,7 +58,12 @@ public final class PlacementPlanner {
     /** The partitions that have a leader and no move under way. */
     private final SortedSet<Integer> idlePartitions = new TreeSet<>();
 
-    private PlacementPlanner(SiteReplicas replicas, SortedMap<Integer, PlacementNode> nodes, ReplicaLayout layout) {
+    private PlacementPlanner(
+            SiteReplicas replicas,
+            SortedMap<Integer, PlacementNode> nodes,
+            ReplicaLayout layout,
+            CancelledMoves cancelledMoves) {
+        this.cancelledMoves = cancelledMoves;
         this.replicas = replicas;
         this.nodes = nodes;
         space = replicas.getReceiverSpace();
@@ -86,8 +92,9 @@ public final class PlacementPlanner {
             SiteReplicas replicas,
             SortedMap<Integer, PlacementNode> nodes,
             ReplicaLayout layout,
+            CancelledMoves cancelledMoves,
             boolean balancesLeaderCounts) {
-        var planner = new PlacementPlanner(replicas, nodes, layout);
+        var planner = new PlacementPlanner(replicas, nodes, layout, cancelledMoves);
         planner.resumeMoves();
         List.copyOf(planner.idlePartitions).forEach(planner::repairPartition);
         planner.balanceReplicas();
@@ -99,7 +106,7 @@ public final class PlacementPlanner {
         for (int partition = 0; partition < replicas.getPartitionCount(); partition++) {
             Membership membership = replicas.getMembership(partition);
             for (int learner : membership.learners()) {
-                if (isAvailable(learner) && space.canContinueMoves(learner)) {
+                if (isAvailable(learner) && !cancelledMoves.containsMove(partition, learner)) {
                     incomingCounts[learner]++;
                 } else {
                     // An unreachable learner would block the partition's recovery from a site-wide restart, and one
@@ -205,6 +212,7 @@ public final class PlacementPlanner {
         return receivers.stream()
                 .filter(receiver -> receiver != donor && !sharesRack(partition, receiver, donor))
                 .filter(receiver -> space.canStartMoves(receiver, incomingCounts[receiver] + 1))
+                .filter(receiver -> !cancelledMoves.containsMove(partition, receiver))
                 .map(receiver -> new Move(partition, donor, receiver));
     }
 
