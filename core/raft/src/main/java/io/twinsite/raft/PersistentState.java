@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param memberships may list a pending entry that is not in the log, because the record is written first
  * @param damagedLogEnd see {@link Replica#getDamagedLogEnd}; an optional suffix, which releases before 0.2.0 ignore
  * @param termStarts {@link TermBoundaries#listBoundaries} at the last compaction or snapshot; empty before cluster version 3
+ * @param localCommit see {@link Replica#getLastCommittedLogIndex}. The position in {@code memberships} may instead come from
+ *     the report of another branch. Not stored before cluster version 3
  */
 record PersistentState(
         long historyId,
@@ -25,9 +27,19 @@ record PersistentState(
         MembershipHistory memberships,
         @Nullable LogPosition damagedLogEnd,
         List<LogPosition> termStarts,
-        AdmittedProcesses admittedProcesses) {
+        AdmittedProcesses admittedProcesses,
+        LogPosition localCommit) {
     static final PersistentState INITIAL = new PersistentState(
-            Replica.NO_HISTORY, 0, 0, false, false, MembershipHistory.UNKNOWN, null, List.of(), AdmittedProcesses.NONE);
+            Replica.NO_HISTORY,
+            0,
+            0,
+            false,
+            false,
+            MembershipHistory.UNKNOWN,
+            null,
+            List.of(),
+            AdmittedProcesses.NONE,
+            LogPosition.ZERO);
     private static final int FORMAT_VERSION = 2;
     private static final int FORMAT_VERSION_WITH_TERM_STARTS = 3;
 
@@ -39,6 +51,7 @@ record PersistentState(
             writer.writeByte(FORMAT_VERSION_WITH_TERM_STARTS);
             LogPosition.writeList(writer, termStarts);
             admittedProcesses.writeTo(writer);
+            localCommit.writeTo(writer);
         }
         writer.writeLong(historyId);
         writer.writeVarLong(term);
@@ -61,6 +74,7 @@ record PersistentState(
         }
         List<LogPosition> termStarts = version == FORMAT_VERSION ? List.of() : LogPosition.readList(reader);
         var admittedProcesses = version == FORMAT_VERSION ? AdmittedProcesses.NONE : AdmittedProcesses.readFrom(reader);
+        LogPosition localCommit = version == FORMAT_VERSION ? LogPosition.ZERO : LogPosition.readFrom(reader);
         return new PersistentState(
                 reader.readLong(),
                 reader.readCounter(),
@@ -70,6 +84,7 @@ record PersistentState(
                 MembershipHistory.readFrom(reader),
                 reader.hasRemaining() ? LogPosition.readFrom(reader) : null,
                 termStarts,
-                admittedProcesses);
+                admittedProcesses,
+                localCommit);
     }
 }

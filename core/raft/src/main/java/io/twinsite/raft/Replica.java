@@ -37,7 +37,7 @@ final class Replica {
 
     private long appliedIndex;
 
-    /** The engine had applied the local log up to here at the boot, when {@link #commitIndex} starts lower. */
+    /** The local log was applied or known to be committed up to here at the boot, when {@link #commitIndex} starts lower. */
     private long bootAppliedIndex;
 
     /** Why only a snapshot can advance the state machine. The log stays, so the replica still votes and acknowledges. */
@@ -69,6 +69,8 @@ final class Replica {
         this.damagedLogEnd = state.damagedLogEnd();
         this.savedTermStarts = state.termStarts();
         this.admittedProcesses = state.admittedProcesses();
+        this.bootAppliedIndex =
+                log.hasEntry(state.localCommit()) ? state.localCommit().index() : 0;
         if (shard.logStore.isLogEndUncertain(groupId)) {
             damagedLogEnd = isInitialized ? shard.logStore.getLastKnownPosition(groupId) : damagedLogEnd;
             isInitialized = false;
@@ -79,7 +81,7 @@ final class Replica {
         if (isInitialized
                 && log.getLostIndex() == 0
                 && log.hasEntry(memberships.committed().position())) {
-            bootAppliedIndex = Math.min(appliedIndex, log.getLastIndex());
+            bootAppliedIndex = Math.max(bootAppliedIndex, Math.min(appliedIndex, log.getLastIndex()));
         }
     }
 
@@ -688,7 +690,8 @@ final class Replica {
                 memberships,
                 damagedLogEnd,
                 savedTermStarts,
-                admittedProcesses);
+                admittedProcesses,
+                log.getPosition(Math.clamp(getLastCommittedLogIndex(), log.getBaseIndex(), log.getLastIndex())));
         shard.logStore.putState(groupId, state.encode());
         shard.durability.recordWrite();
     }

@@ -250,6 +250,26 @@ class ForkedGroupTest {
     }
 
     @Test
+    void salvagesForkedReplicaThatRestartsAfterReportOfOtherBranch() {
+        Disk abandonedDisk = abandonBranch();
+        commitAndFlush(20);
+        List<SimulatedNode> nodes = initialNodes.subList(1, 3);
+        Disk intactDisk = cluster.getNode(2).copyDisk();
+        cluster.network.cutLink(1, 3);
+        cluster.network.cutLink(3, 1);
+        // The empty replica passes on the committed position, without the term boundaries that would reveal the fork.
+        restartNodes(nodes, List.of(Disk.createEmpty(), abandonedDisk));
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+        assertThat(cluster.getEventCount("salvage started")).isZero();
+
+        restartNodes(nodes, List.of(intactDisk, cluster.getNode(3).copyDisk()));
+        cluster.network.healLinks();
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
     void salvagesNoReplicaThatHasMissedManyTerms() {
         commitAndFlush(1);
         Disk oldDisk = cluster.getNode(3).copyDisk();

@@ -64,7 +64,8 @@ class MessageExchangeTest {
                                 MembershipHistory.UNKNOWN,
                                 null,
                                 List.of(),
-                                AdmittedProcesses.NONE)
+                                AdmittedProcesses.NONE,
+                                LogPosition.ZERO)
                         .encode());
         raft.bootstrapGroup(GROUP, MEMBERSHIP);
         syncLog();
