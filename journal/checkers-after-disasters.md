@@ -12,6 +12,7 @@ ID and recovery epoch, and checks each response against the branch that gave it.
 every write that a member's untouched disk holds. `LockDeadline` and `RaftSafety` stay on.
 
 **Limits.** A write of an abandoned branch is exempt once any disk of the site is lost or damaged after the disaster that
-ended the branch. A disk that was ever damaged counts as holding nothing. Versions may fall during a rebuild.
+ended the branch. A disk that was ever damaged counts as holding nothing. Versions may fall during a rebuild. Of one
+site's salvaged writes to a key, only the last needs a verdict.
 
 **Test.** `SimulationTest` requires that the new checks ran.
