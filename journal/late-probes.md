@@ -11,6 +11,8 @@
 | `surge --rate 8000` | 11,098 | 0.8 s | 26 |
 | `node-fault --fault kill --rate 9000` | 10,691 | 1.0 s | 378 |
 
-**Fix.** A write is late if a read that started after the deadline finds it unresolved. If no read decides, it is still late unless every node answers and its `lock_drain` histogram has no drain above 10 s. The same surge then passed. The printed delays remain upper bounds.
+**Fix.** A write is late if a read that started after the deadline finds it unresolved. If no read decides, the run fails with `unconfirmed_deferred_write`, which does not claim that the write was late. The printed delays remain upper bounds.
+
+A first fix passed such a write if the nodes' `lock_drain` histograms were clean. An independent review showed that to be weaker than P4: they reset at a restart, and omit unfinished drains and a late expiry.
 
 **Test.** `LockDeadlineCheckTest`.

@@ -75,13 +75,11 @@ public final class Load {
         endNanos = Math.max(System.nanoTime(), getMeasurementStartNanos() + duration.toNanos());
         waitUntilMeasured(duration);
         ServerUsage usage = monitor == null ? ServerUsage.NONE : monitor.finish();
-        LoadReport report = workerReports.stream()
+        return workerReports.stream()
                 .map(CompletableFuture::join)
                 .reduce(LoadReport::mergeWith)
                 .orElseThrow()
                 .withServerUsage(usage);
-        lockDeadlines.resolveUndecidedWrites(() -> LockDeadlineCheck.areAllDrainsTimely(workers.getCluster()));
-        return report;
     }
 
     LoadShape getShape() {

@@ -34,13 +34,11 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     private final EventLoopGroup eventLoops;
-    private final ClusterFile cluster;
     private final Workload workload;
     private final List<Worker> workers = new ArrayList<>();
 
     public WorkerPool(ClusterFile cluster, Workload workload, int threadCount, History history) {
         this.eventLoops = KvClient.createEventLoops(threadCount);
-        this.cluster = cluster;
         this.workload = workload;
         var random = new SplittableRandom(workload.seed());
         try {
@@ -52,10 +50,6 @@ public final class WorkerPool implements AutoCloseable {
             close();
             throw e;
         }
-    }
-
-    ClusterFile getCluster() {
-        return cluster;
     }
 
     public Workload getWorkload() {

@@ -1,6 +1,6 @@
 package io.twinsite.bench.load;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.bench.check.ViolationKind;
@@ -10,32 +10,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LockDeadlineCheckTest {
-    private static final String METRICS = """
-            twinsite_lock_drain_seconds_bucket{node="east-1",site="east",le="1.0"} 3
-            twinsite_lock_drain_seconds_bucket{node="east-1",site="east",le="10.0"} 7
-            twinsite_lock_drain_seconds_bucket{node="east-1",site="east",le="+Inf"} %d
-            """;
-
-    @ParameterizedTest
-    @CsvSource({"0,10,false,false", "0,30,true,false", "0,30,false,true", "11,12,true,true"})
-    void reportsWriteUnlessReadsOrNodesShowItTimely(
-            long minSeconds, long maxSeconds, boolean areDrainsTimely, boolean isLate) {
-        var violations = new Violations();
-        var check = new LockDeadlineCheck(violations);
-
-        check.recordDelay(SECONDS.toNanos(minSeconds), SECONDS.toNanos(maxSeconds), () -> "key=pallet-7");
-        check.resolveUndecidedWrites(() -> areDrainsTimely);
-
-        assertThat(violations.getCounts().containsKey(ViolationKind.LATE_DEFERRED_WRITE.getLabel()))
-                .isEqualTo(isLate);
-    }
+    private final Violations violations = new Violations();
 
     @Test
-    void acceptsOnlyHistogramWithoutDrainAboveTheLimit() {
-        assertThat(LockDeadlineCheck.areDrainsTimely(METRICS.replace("%d", "7")))
-                .isTrue();
-        assertThat(LockDeadlineCheck.areDrainsTimely(METRICS.replace("%d", "8")))
-                .isFalse();
-        assertThat(LockDeadlineCheck.areDrainsTimely("")).isFalse();
+    void acceptsWriteThatIsConfirmedAtTheLimit() {
+        recordDelay(0, 10_000);
+
+        assertThat(violations.getCounts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0,10001,UNCONFIRMED_DEFERRED_WRITE",
+        "10000,40000,UNCONFIRMED_DEFERRED_WRITE",
+        "10001,10001,LATE_DEFERRED_WRITE"
+    })
+    void reportsWriteThatIsNotConfirmedWithinTheLimit(long minMillis, long maxMillis, ViolationKind expectedKind) {
+        recordDelay(minMillis, maxMillis);
+
+        assertThat(violations.getCounts()).containsOnlyKeys(expectedKind.getLabel());
+    }
+
+    private void recordDelay(long minMillis, long maxMillis) {
+        new LockDeadlineCheck(violations)
+                .recordDelay(MILLISECONDS.toNanos(minMillis), MILLISECONDS.toNanos(maxMillis), () -> "key=pallet-7");
     }
 }
