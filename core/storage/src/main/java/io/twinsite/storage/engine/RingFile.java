@@ -67,7 +67,7 @@ final class RingFile {
         long position = 0;
         do {
             disk.readUncached(name, position, buffer.clear());
-            position += BUFFER_BYTES;
+            position += buffer.position();
             for (int start = 0; start + Disk.SECTOR_BYTES <= buffer.position(); start += Disk.SECTOR_BYTES) {
                 ByteBuffer sector = buffer.slice(start, Disk.SECTOR_BYTES);
                 if (sector.getInt() == computeChecksum(sector)) {
@@ -78,6 +78,14 @@ final class RingFile {
                 }
             }
         } while (!buffer.hasRemaining());
+        // A read may stop at a bad sector without an error. New records would then reuse the offsets of the unread
+        // ones.
+        try (var file = disk.openSegmentFile(name)) {
+            if (position != file.getSizeBytes()) {
+                throw new IOException(
+                        "short read: read_bytes=%d, file_bytes=%d".formatted(position, file.getSizeBytes()));
+            }
+        }
         return bytesByOffset;
     }
 
@@ -85,6 +93,7 @@ final class RingFile {
         try (var file = disk.openSegmentFile(name)) {
             if (isNew) {
                 file.truncateTo(0);
+                file.syncData();
                 disk.syncDirectory();
                 isNew = false;
             }
