@@ -20,6 +20,7 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.partition.state.Table;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,24 @@ class RewriteCostTest {
         east.lockDocument(KEY);
 
         assertThat(queueEdits("_scans.first", 3_000)).isLessThan(countWritesWithinBudget(3 * 60_000));
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "allocated bytes of the drain")
+    void boundsDrainOfEditsInsideAttributeThatHolderEnlarges() {
+        storeLargeAttribute();
+        long token = east.lockDocument(KEY);
+        assertThat(queueEdits("_scans.first", 3_000)).isLessThan(3_000);
+        long fullQueueBytes = measureAllocatedBytes(new Request.Unlock(KEY, token));
+        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scans", "{}")));
+        token = east.lockDocument(KEY);
+        queueEdits("_scans.first", 6_000);
+        var enlargement = createEdit(KEY, AttributeEdit.ofUpsert("_scans.old", "\"" + "x".repeat(60_000) + "\""));
+
+        long drainBytes = measureAllocatedBytes(new Request.Write(KEY, enlargement.update(), Condition.ofCas(token)));
+
+        assertThat(east.getStatus().deferredCount()).isZero();
+        assertThat(drainBytes).as("allocated bytes of the drain").isLessThan(2 * fullQueueBytes);
     }
 
     @Test
