@@ -205,6 +205,7 @@ public final class Shard implements AutoCloseable {
         siteSpace.setMembers(members);
         handoverLeases.setMembers(members);
         progressExchange.setMembers(members);
+        storeContext.setSiteUpgradeCheck(() -> peerShards.isSiteUpgraded(settings.self(), members));
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */

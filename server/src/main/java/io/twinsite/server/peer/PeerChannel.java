@@ -111,6 +111,11 @@ public final class PeerChannel {
                 PeerConnection connection = connections.get(new Endpoint(target, shardIndex));
                 return connection == null ? ClusterVersion.LATEST : connection.getPeerVersion();
             }
+
+            @Override
+            public boolean isPeerConnected(NodeId target, int shardIndex) {
+                return connections.containsKey(new Endpoint(target, shardIndex));
+            }
         };
     }
 

@@ -82,11 +82,10 @@ final class WriteQueue {
                 || (request.update() instanceof Update.Edit edit && edit.flags() != null);
         boolean isWrapped =
                 needsVersion2 && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-        // A leader of release 0.1 drops a wrapped write, so its client must get an ambiguous answer at a failover.
-        if (isWrapped && callback == null) {
+        // A leader of an earlier release drops a wrapped write. A rollback can still elect one, so no 202 is sent.
+        if (isWrapped && (callback == null || !state.getContext().isSiteUpgraded())) {
             return new Response.Failure(
-                    ErrorCode.OVERLOADED,
-                    "the document is locked, and answering this write before it lands needs cluster_version=2");
+                    ErrorCode.OVERLOADED, "the document is locked, and queueing this write needs cluster_version=2");
         }
         int chargedBytes = rewriteCosts.estimatePatchBytes(request, transformer);
         int rewriteBytes = rewriteCosts.estimateRewriteBytes(request, current, transformer);

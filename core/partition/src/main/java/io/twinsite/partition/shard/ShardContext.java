@@ -14,6 +14,7 @@ import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,7 @@ public final class ShardContext {
     private final DeferredReplies deferredReplies;
     private final Budget mergeScanBytes;
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
+    private BooleanSupplier siteUpgradeCheck = () -> false;
     private final Budget fragmentBytes;
     private final Budget salvageSlots = new Budget(1);
     private final ChangeRing changeRing;
@@ -221,6 +223,15 @@ public final class ShardContext {
 
     public MergeSpace getMergeSpace(int partition) {
         return mergeSpaceFinder.apply(partition);
+    }
+
+    public void setSiteUpgradeCheck(BooleanSupplier siteUpgradeCheck) {
+        this.siteUpgradeCheck = siteUpgradeCheck;
+    }
+
+    /** Returns whether every node that can lead this site's partitions is known to run release 0.3.0 or later. */
+    public boolean isSiteUpgraded() {
+        return siteUpgradeCheck.getAsBoolean();
     }
 
     /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */

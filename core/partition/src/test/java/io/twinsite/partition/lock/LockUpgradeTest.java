@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -16,6 +17,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.state.Table;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +37,30 @@ class LockUpgradeTest {
     void lockDocument() {
         east.putDocument(KEY, "original");
         oldToken = east.lockDocument(KEY);
+        east.getContext().setSiteUpgradeCheck(() -> true);
+    }
+
+    @Test
+    void refusesIncrementAndEditWithFlagsUnlessSiteIsUpgraded() {
+        var counter = Key.of("counter");
+        east.putDocument(counter, "0");
+        east.lockDocument(counter);
+        east.getContext().setSiteUpgradeCheck(() -> false);
+
+        for (Update update : List.of(new Update.Increment(1, false, 0), EDIT_WITH_FLAGS)) {
+            assertThat(east.executeRequest(new Request.Write(counter, update, Condition.NONE))
+                            .getErrorCode())
+                    .isEqualTo(ErrorCode.OVERLOADED);
+        }
+        assertThat(east.getStatus().deferredCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "needs cluster_version=2")
+    void delaysIncrementAtSiteWithEarlierRelease() {
+        east.getContext().setSiteUpgradeCheck(() -> false);
+
+        delaysIncrementBeforeTheUpgrade();
     }
 
     @Test
@@ -80,6 +106,14 @@ class LockUpgradeTest {
         east.executeRequest(new Request.Unlock(KEY, oldToken));
 
         assertThat(east.getDocument(KEY).document().content().flags()).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "NOT_EVALUATED")
+    void logsResultOfIncrementThatLosesToHolderBeforeTheUpgrade() {
+        logsIncrementThatLosesToHolderBeforeTheUpgrade();
+
+        assertThat(east.listConflicts().getFirst().bodyState()).isEqualTo(ConflictRecord.BodyState.PRESENT);
     }
 
     @Test

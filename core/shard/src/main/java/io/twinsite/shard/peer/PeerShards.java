@@ -3,6 +3,7 @@ package io.twinsite.shard.peer;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -34,6 +35,19 @@ public final class PeerShards {
     /** Returns false for a connected node of a release before 0.2.0, which ignores requests for copies and snapshots. */
     public boolean answersRepairRequests(NodeId node, int partition) {
         return transport.getPeerVersion(node, getShardIndex(node, partition)) >= ClusterVersion.V2;
+    }
+
+    /**
+     * Returns whether all {@code members} at the site of {@code self} are connected, and no connected member runs a release
+     * before 0.3.0. Such a member at the other site allows a rollback, and cannot show a loser's request.
+     */
+    public boolean isSiteUpgraded(NodeId self, List<NodeId> members) {
+        return members.stream().filter(member -> !member.equals(self)).allMatch(member -> {
+            int shardIndex = getShardIndex(member, localShard.index());
+            return transport.isPeerConnected(member, shardIndex)
+                    ? transport.getPeerVersion(member, shardIndex) >= ClusterVersion.V3
+                    : member.site() != self.site();
+        });
     }
 
     public ShardId getLocalShard() {

@@ -12,4 +12,9 @@ public interface ShardTransport {
     default int getPeerVersion(NodeId target, int shardIndex) {
         return ClusterVersion.LATEST;
     }
+
+    /** Returns whether {@link #getPeerVersion} comes from an open connection. */
+    default boolean isPeerConnected(NodeId target, int shardIndex) {
+        return true;
+    }
 }
