@@ -214,6 +214,7 @@ class BodyTransformTest {
     @Test
     void queuesTransformBeforeClusterVersion2() {
         var site = new TestSite(Site.EAST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V1));
+        site.getContext().setSiteUpgradeCheck(() -> true);
         assertThat(getCounter(site.executeRequest(INCREMENT))).isEqualTo(10);
 
         long token = site.lockDocument(KEY);
