@@ -23,13 +23,16 @@ A later independent test and the simulator replaced a branch without salvage in 
 
 | Cause | Fix |
 |---|---|
-| A replica kept only its last 16 term boundaries | Every fork begins with skipped terms, so `TermBoundaries` keeps only the last 32 skips. A replica that is older than those counts as forked |
+| A replica kept only its last 16 term boundaries | Every fork begins with skipped terms, so `TermBoundaries` keeps only the last 32 skips. |
 | A snapshot erased the boundaries, and its offer could overtake the report | The offer carries them |
 | The first election after a bootstrap skipped no terms, even on a restored disk | It skips them if the replica has restarted |
 | The position in a report replaced the replica's own, so that after a restart it kept its forked state beside the other branch's log | It stores its own position separately |
 | A restarted replica knew only its flushed entries to be committed | It stores its commit position every election timeout, in one log batch per shard |
 
-A replica that has missed 32 restarts or failed elections of its group is therefore salvaged although it may not be forked.
+A fork that precedes those 32 skips is still unnoticed unless the leader's log reaches back to it
+(`ForkedGroupTest.salvagesReplacedReplicasThatPrecedeAllTermBoundaries` is expected to fail). Counting such a replica as forked
+was tried and undone. An independent test showed that, after 40 network outages, an empty replica discarded its partial copy
+again and again, and that the salvage of a lagging one revived purged conflict records.
 
 ## Undecidable cases
 

@@ -28,7 +28,7 @@ final class ForkDetector {
 
     /** Compares committed positions of one other log, highest first, with the local log. */
     void checkPositions(List<LogPosition> positions) {
-        if (mayContradictPositions(positions)) {
+        if (contradictsPositions(positions)) {
             forkedTerm = Math.max(forkedTerm, positions.getFirst().term());
         }
     }
@@ -61,17 +61,11 @@ final class ForkDetector {
         }
         return message instanceof Message.SnapshotOffer offer
                 && (contradictsEntry(offer.position().term(), offer.position().index())
-                        || mayContradictPositions(offer.boundaries()));
+                        || contradictsPositions(offer.boundaries()));
     }
 
-    /** Entries that precede a truncated list of {@link TermBoundaries} cannot be verified, and count as forked. */
-    private boolean mayContradictPositions(List<LogPosition> positions) {
-        long committedTerm = log.getPosition(replica.getLastCommittedLogIndex()).term();
-        boolean isUnverifiable = positions.size() >= TermBoundaries.MAX_POSITION_COUNT
-                && committedTerm > 0
-                && committedTerm < positions.getLast().term();
-        return isUnverifiable
-                || positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()));
+    private boolean contradictsPositions(List<LogPosition> positions) {
+        return positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()));
     }
 
     // Terms never decrease along a log.

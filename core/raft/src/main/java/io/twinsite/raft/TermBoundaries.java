@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  * begins with skipped terms on one branch, so the entries on both sides of each skip suffice.
  */
 final class TermBoundaries {
-    /** A list of this size may have lost its oldest positions. */
-    static final int MAX_POSITION_COUNT = 64;
+    /** Bounds the state record, which a busy group rewrites in every election timeout. */
+    private static final int MAX_POSITION_COUNT = 64;
 
     private TermBoundaries() {}
 
