@@ -12,7 +12,7 @@ final class ClusterMapCache {
 
     private final KvBackend backend;
 
-    /** A silent node that leads nothing leaves the map without a new revision. */
+    /** A silent node can leave this node's map after the revision that publishes that. */
     private final AtomicLong changeCount = new AtomicLong();
 
     private volatile @Nullable EncodedMap cachedMap;

@@ -1,6 +1,7 @@
 package io.twinsite.shard.routing;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -26,15 +27,16 @@ final class AvailabilityDetector {
     }
 
     /** An isolated node changes nothing: its clients need the other nodes, and must prefer their maps. */
-    void tick(int siteNodeCount, boolean isLeader, long nowNanos) {
+    void tick(Set<Integer> siteNodes, boolean isLeader, long nowNanos) {
         contactNanosByNode.values().removeIf(contactNanos -> nowNanos - contactNanos > SILENCE_TIMEOUT_NANOS);
-        if (!isLeader && 2 * contactNanosByNode.size() <= siteNodeCount) {
+        if (!isLeader && 2 * contactNanosByNode.size() <= siteNodes.size()) {
             return;
         }
-        // Connected clients route nothing to a silent node without partitions, so they need no new revision.
         for (int nodeNumber : directory.getAvailableNodes()) {
             if (!contactNanosByNode.containsKey(nodeNumber)) {
-                directory.setNodeAvailable(nodeNumber, false);
+                // Peers fall silent one by one at an isolated node, but by then it has lost its leaderships.
+                hasUnpublishedChange |=
+                        directory.setNodeAvailable(nodeNumber, false) && isLeader && siteNodes.contains(nodeNumber);
             }
         }
         if (hasUnpublishedChange) {

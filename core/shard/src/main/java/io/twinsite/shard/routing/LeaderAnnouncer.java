@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ public final class LeaderAnnouncer {
     private final @Nullable AvailabilityDetector availabilityDetector;
 
     private List<NodeId> peers = List.of();
-    private int localPeerCount;
+    private Set<Integer> siteNodes = Set.of();
     private boolean acceptsClients = true;
     private boolean isBroadcastDue;
     private int nextPeerIndex;
@@ -70,8 +71,10 @@ public final class LeaderAnnouncer {
 
     public void setMembers(List<NodeId> members) {
         peers = members.stream().filter(member -> !member.equals(self)).toList();
-        localPeerCount =
-                (int) peers.stream().filter(peer -> peer.site() == self.site()).count();
+        siteNodes = members.stream()
+                .filter(member -> member.site() == self.site())
+                .map(NodeId::number)
+                .collect(Collectors.toSet());
     }
 
     /** Records what the local replica of {@code partition} knows. */
@@ -124,7 +127,7 @@ public final class LeaderAnnouncer {
             receiveAnnouncement(self, createAnnouncement(self));
         }
         if (availabilityDetector != null) {
-            availabilityDetector.tick(localPeerCount + 1, !termsByLedPartition.isEmpty(), runningNanos);
+            availabilityDetector.tick(siteNodes, !termsByLedPartition.isEmpty(), runningNanos);
         }
         // Clients prefer a new epoch to any other map, so a node that has just started or is isolated must not start
         // one.
@@ -152,7 +155,7 @@ public final class LeaderAnnouncer {
     }
 
     private boolean hasContactedMajority() {
-        return 2L * contactedLocalNodes.size() >= localPeerCount;
+        return 2L * contactedLocalNodes.size() >= siteNodes.size() - 1;
     }
 
     private Announcement createAnnouncement(NodeId receiver) {

@@ -195,7 +195,7 @@ final class MapEpochTest implements NodeClock {
     }
 
     @Test
-    void isolatedNodeKeepsItsPeersAndItsRevision() {
+    void publishesSilenceOfNodeWithoutPartitionsOnlyAtMajority() {
         clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision expectedRevision = startCluster();
 
@@ -204,7 +204,8 @@ final class MapEpochTest implements NodeClock {
 
         assertThat(directories.get(EAST_1).getAvailableNodes()).containsOnly(1, 2);
         assertThat(directories.get(EAST_3).getAvailableNodes()).containsAnyOf(1, 2);
-        assertThat(getAgreedRevision()).isEqualTo(expectedRevision);
+        assertThat(directories.get(EAST_3).getRevision()).isEqualTo(expectedRevision);
+        assertThat(directories.get(EAST_2).getRevision()).isGreaterThan(expectedRevision);
     }
 
     @Test
