@@ -6,6 +6,7 @@ import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.http.SiteList;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.terminal.Terminal;
 import java.time.Duration;
@@ -113,7 +114,19 @@ public final class ConflictFollower {
     private void reloadCluster() {
         try {
             cluster = clusterReader.get();
-        } catch (ToolException | ConfigException e) {
+        } catch (ToolException | ConfigException | IllegalArgumentException _) {
+            fetchClusterFromKnownNodes();
+        }
+    }
+
+    /** The node of {@code --url} may itself have been removed. */
+    private void fetchClusterFromKnownNodes() {
+        ClusterFile known = cluster;
+        try (var client = ApiClient.forCluster(known)) {
+            var sites = client.fetchJson(ApiRequest.get(ApiPaths.SITES), SiteList.class)
+                    .sites();
+            cluster = new ClusterFile(known.username(), known.password(), known.bucket(), known.caFile(), sites);
+        } catch (ToolException e) {
             Terminal.printDiagnostic("Keeping the previous list of nodes: " + e.getMessage());
         }
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ConflictFeedLine;
+import io.twinsite.protocol.http.SiteList;
 import io.twinsite.tools.FakeNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,6 +25,36 @@ class ConflictFollowerTest {
             var follower = new ConflictFollower(clusters::next, new ConflictCursors(null, false), line -> {
                 throw new IllegalStateException("received cursor=" + line.cursor());
             });
+
+            assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessage("received cursor=7");
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void asksOtherSiteOnceItsFirstNodeIsRemoved() throws IOException {
+        try (var addedNode = new FakeNode(new ConflictFeedLine("east", 0, "7", null, null));
+                var westNode = new FakeNode(
+                        new SiteList("west", addedNode.createClusterFile().sites()))) {
+            ClusterFile east;
+            try (var removedNode = new FakeNode("")) {
+                east = removedNode.createClusterFile();
+            }
+            var west = ClusterFile.SiteEntry.of(
+                    "west", westNode.createClusterFile().getNodes());
+            var clusters = Stream.of(new ClusterFile("", "", east.bucket(), null, List.of(east.getSite("east"), west)))
+                    .iterator();
+            var follower = new ConflictFollower(
+                    () -> {
+                        if (!clusters.hasNext()) {
+                            throw new IllegalArgumentException("unknown url");
+                        }
+                        return clusters.next();
+                    },
+                    new ConflictCursors(null, false),
+                    line -> {
+                        throw new IllegalStateException("received cursor=" + line.cursor());
+                    });
 
             assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessage("received cursor=7");
         }

@@ -109,7 +109,9 @@ record MemberRoutes(
                         names -> Stream.of(names.split(",", -1))
                                 .map(this::parseNode)
                                 .collect(Collectors.toSet()));
-        List<Integer> partitions = control.collectReplicas().findPartitionsDependingOn(nodes, impairedNodes.get());
+        // In this order, a node that exits meanwhile is either known to be stopping or reports no replica.
+        Set<Integer> excludedNodes = impairedNodes.get();
+        List<Integer> partitions = control.collectReplicas().findPartitionsDependingOn(nodes, excludedNodes);
         return ApiResponse.ofJson(new StopCheck(partitions.isEmpty(), partitions));
     }
 
