@@ -39,7 +39,7 @@ export async function fetchJson(path) {
  * @param {[string, unknown][]} entries
  */
 export function createOrderedObject(entries) {
-  return new Proxy(Object.fromEntries(entries), { ownKeys: () => entries.map(([name]) => name) });
+  return new Proxy(Object.fromEntries(entries), { ownKeys: () => [...new Set(entries.map(([name]) => name))] });
 }
 
 /**
