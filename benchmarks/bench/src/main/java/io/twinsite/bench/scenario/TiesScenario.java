@@ -25,7 +25,10 @@ import java.util.function.Consumer;
 final class TiesScenario implements Scenario {
     private static final int TIE_COUNT = 3_000;
     private static final Duration CLOCK_OFFSET = Duration.ofMinutes(10);
-    private static final Duration CLOCK_EXCHANGE_DURATION = Duration.ofSeconds(2);
+
+    /** A node reports its clock to each peer every 2 s, and the report still has to arrive and be evaluated. */
+    private static final Duration CLOCK_EXCHANGE_DURATION = Duration.ofSeconds(5);
+
     private static final int MAX_STEP_COUNT = 10_000;
 
     private record Tie(OperationType eastWrite, OperationType westWrite) {}
