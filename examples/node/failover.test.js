@@ -7,11 +7,10 @@ import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { connectToSite } from "./site.js";
 
-const WORKER_COUNT = 128;
+const KEY_COUNT = 128;
 const TIMEOUT_MILLIS = 10_000;
-const CALL_INTERVAL_MILLIS = 10;
 // Any connection that the SDK happens to open releases the held calls, so one crash does not always show the stall.
-const CRASH_COUNT = 5;
+const CRASH_COUNT = 10;
 
 const clusterFile = process.env.TWINSITE_CLUSTER_FILE ?? "cluster.json";
 
@@ -20,28 +19,31 @@ function runTwinsite(...words) {
   return promisify(execFile)("../../bin/twinsite", ["--directory", dirname(clusterFile), ...words]);
 }
 
+/** @param {string} action */
+function controlSurvivors(action) {
+  return Promise.all(["east-1", "east-3"].map((name) => runTwinsite("node", action, name)));
+}
+
 test("answers the calls that start between a crash and the failover", async (context) => {
   const { cluster, collection } = await connectToSite(clusterFile, "east");
   context.after(() => cluster.close());
+  const readKeys = () =>
+    Promise.allSettled(
+      Array.from({ length: KEY_COUNT }, (_, index) => collection.exists(`key-${index}`, { timeout: TIMEOUT_MILLIS })),
+    );
 
   for (let crashIndex = 0; crashIndex < CRASH_COUNT; crashIndex++) {
-    let isStopped = false;
-    const results = Promise.allSettled(
-      Array.from({ length: WORKER_COUNT }, async (_, index) => {
-        while (!isStopped) {
-          await collection.exists(`key-${index}`, { timeout: TIMEOUT_MILLIS });
-          await setTimeout(CALL_INTERVAL_MILLIS);
-        }
-      }),
-    );
+    await readKeys();
+    // The pause delays the failover until the calls have started.
+    await controlSurvivors("pause");
     await runTwinsite("node", "kill", "east-2");
-    await setTimeout(2000);
-    isStopped = true;
+    const results = readKeys();
+    await controlSurvivors("resume");
 
     const errors = (await results).flatMap((result) => (result.status === "rejected" ? [result.reason.name] : []));
     const timeouts = errors.filter((name) => name.endsWith("TimeoutError"));
-    assert.equal(timeouts.length, 0, `failed calls after the failover: ${timeouts[0]}`);
+    assert.equal(timeouts.length, 0, `failed calls after the failover: ${timeouts[0]}, crash_index=${crashIndex}`);
     await runTwinsite("node", "start", "east-2");
-    await setTimeout(10_000);
+    await setTimeout(5000);
   }
 });
