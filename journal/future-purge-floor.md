@@ -14,3 +14,6 @@ in the first a re-created A must exceed the floor. Keeping the keys is not purgi
 make a merge take the document for a purged one.
 
 **Test.** `FutureVersionTest.ordersWritesToNewKeyByTimeAbovePurgeFloorInFuture`.
+
+**Simulator.** Seed 21002456 fails on those 32 s. Both sites were 50 days ahead at their first boot and purged a tombstone, and a
+new key was dated 27 s above it. `ClockCorrection` allows the initial offset, but not this addition.

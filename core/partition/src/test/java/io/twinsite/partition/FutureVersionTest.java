@@ -201,6 +201,25 @@ class FutureVersionTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void datesQueuedWriteByClockIfTombstoneWasPurgedMeanwhile() {
+        long token = east.lockDocument(KEY);
+        east.executeRequest(Requests.createDelete(KEY, Condition.NONE));
+        east.executeRequest(Requests.createPut(KEY, "queued", Condition.ABSENT));
+        Duration queueDuration = TestSite.SETTINGS.clockSkewBound().multipliedBy(2);
+        east.runFor(queueDuration);
+        west.advanceClocks(queueDuration);
+        west.putDocument(OTHER_KEY, "purged");
+        west.deleteDocument(OTHER_KEY);
+        new TestStream(west, east).deliverAll();
+        east.runFor(RETENTION.multipliedBy(2));
+
+        east.executeRequest(Requests.createDelete(KEY, Condition.ofCas(token)));
+
+        assertThat(east.getBody(KEY)).isEqualTo("queued");
+        assertNotInFuture(east.getMetadata(KEY).version());
+    }
+
     private void runForWeek() {
         east.advanceClocks(Duration.ofDays(7));
         east.runFor(RETENTION.multipliedBy(2));

@@ -121,7 +121,9 @@ public final class DocumentWriter {
     public long mapArrivalTimestamp(DocumentMetadata current, long arrivalTimestamp) {
         long purgeFloor = state.getValue(HeaderField.PURGE_FLOOR);
         long boundNanos = state.getContext().getSettings().clockSkewBound().toNanos();
+        // A floor that has only overtaken a queued write is not in the future.
         if (!HybridClock.isBeyondBound(purgeFloor, arrivalTimestamp, boundNanos)
+                || !HybridClock.isBeyondBound(purgeFloor, state.getContext().getWallNanos(), boundNanos)
                 || getStoredTimestampFloor(current) < purgeFloor) {
             return arrivalTimestamp;
         }
