@@ -12,3 +12,18 @@ The change moved the random sync times of `LeadershipTest.electsWhenSyncsOutlast
 11.9 s: a vote timed out while it was still being synced. Its timeout now starts once it is durable.
 
 **Test.** `LostDisksTest.completesFirstBootIfOnlyCopyOfFirstEntryIsLost`.
+
+## Still open: a loss during the first vote
+
+**Found by** simulator seeds 21000657 and 21002239. The symptom is the same, and every log is empty, so no write is lost.
+
+**Cause.** The fix covers the reports of a bootstrapping replica. Once that replica starts its first vote, it reports as an
+initialized one, and the others adopt its position. If its disk is lost before another replica stores the entry, the group is
+neither empty nor able to elect. Slow syncs or a cut lengthen that interval.
+
+**Not fixed.** The others would have to ignore a committed position until they hold an entry, and that position is what keeps
+emptied replicas from starting a new history. That change needs a check in the model. A forced recovery ends the block. The
+simulator's operator forces one only for `MAJORITY_LOST`, so these seeds fail.
+
+**Tests.** `LostDisksTest.completesFirstBootIfOnlyCopyOfFirstEntryIsLostDuringFirstVote`, which is expected to fail, and
+`forcesRecoveryIfOnlyCopyOfFirstEntryIsLostDuringFirstVote`.

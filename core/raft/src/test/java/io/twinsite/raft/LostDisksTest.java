@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.SimulatedNode.Disk;
+import io.twinsite.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,26 @@ class LostDisksTest {
     }
 
     @Test
+    @ExpectedFailure(messagePattern = "(?s)blocked cause after the loss.*LOG_INCOMPLETE")
+    void completesFirstBootIfOnlyCopyOfFirstEntryIsLostDuringFirstVote() {
+        SimulatedCluster newCluster = loseFirstEntryDuringFirstVote();
+
+        assertThat(newCluster.getStatus(1, GROUP).blockedCause())
+                .as("blocked cause after the loss")
+                .isEqualTo(BlockedCause.NONE);
+    }
+
+    @Test
+    void forcesRecoveryIfOnlyCopyOfFirstEntryIsLostDuringFirstVote() {
+        SimulatedCluster newCluster = loseFirstEntryDuringFirstVote();
+
+        newCluster.getNode(2).raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+
+        newCluster.waitUntilConverged();
+        assertThat(newCluster.commitValues(GROUP, 1)).isPositive();
+    }
+
+    @Test
     void completesFirstBootDespitePowerLossesAtAnyPoint() {
         for (int seed = 0; seed < 1_000; seed++) {
             var random = new SplittableRandom(seed);
@@ -211,6 +232,21 @@ class LostDisksTest {
         cluster.waitUntil(() -> cluster.advanceMembership(GROUP, SimulatedCluster.getInitialMembership(GROUP)));
 
         assertConvergesTo(newValue, oldValue);
+    }
+
+    private SimulatedCluster loseFirstEntryDuringFirstVote() {
+        var newCluster = new SimulatedCluster(new SplittableRandom(1), 3, SETTINGS);
+        newCluster.network.dropFilter =
+                message -> message instanceof Message.VoteGranted granted && !granted.isPreVote();
+        newCluster.loop.advanceTime(OBSERVATION_MILLIS);
+        List<SimulatedNode> holders = newCluster.nodes.stream()
+                .filter(node -> newCluster.getStatus(node.nodeId, GROUP).hasData())
+                .toList();
+        assertThat(holders).hasSize(1);
+        wipeNodes(holders);
+        newCluster.network.clearFaults();
+        newCluster.loop.advanceTime(OBSERVATION_MILLIS);
+        return newCluster;
     }
 
     private long commitWithoutNodeC() {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Shards that are 100 times slower than a server's catch up on a backlog of replaced bodies. */
+/** Shards that are 100 times slower than a server's receive a burst of frames or requests. */
 class SlowReceiverTest {
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS.withBacklogBudget(1 << 20));
@@ -41,6 +41,27 @@ class SlowReceiverTest {
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
         assertThat(getTargetTerm()).as("term after the range").isEqualTo(expectedTerm);
+    }
+
+    /** Accepting the requests delays the Raft frames that are queued behind them beyond the election timeout. */
+    @Test
+    @ExpectedFailure(messagePattern = "term after the requests")
+    void keepsLeadershipWhileAcceptingBurstOfRequests() {
+        scenario.putDocument(Site.WEST, 0);
+        cluster.setCpuSlowdownFactor(Profile.OVERLOAD.getCpuSlowdownFactor());
+        cluster.getNodes(Site.WEST).forEach(SimulatedNode::killProcess);
+        cluster.getNodes(Site.WEST).forEach(SimulatedNode::startProcess);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        long expectedTerm = getTargetTerm();
+        var request = new Request.Get(ScenarioCluster.createKey(0), true);
+        var group = cluster.getGroup(Site.WEST, request.key());
+        var process = cluster.findLeader(group).orElseThrow().process();
+
+        IntStream.range(0, 5000)
+                .forEach(_ -> process.queueInput(group.partition(), 0, shard -> shard.submitRequest(request, _ -> {})));
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        assertThat(getTargetTerm()).as("term after the requests").isEqualTo(expectedTerm);
     }
 
     private long getTargetTerm() {
