@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.Membership;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator replaces a dead node while other nodes have little free space. */
 class PlacementSpaceTest {
@@ -87,24 +90,12 @@ class PlacementSpaceTest {
         @RegisterExtension
         final ScenarioCluster scenario = createScenario(4, 16);
 
+        private final SimulatedCluster cluster = scenario.getCluster();
+        private final GroupId group = cluster.getGroup(EAST, ScenarioCluster.createKey(0));
+
         @Test
         void repeatsNoMoveThatRanOutOfSpace() {
-            SimulatedCluster cluster = scenario.getCluster();
-            GroupId group = cluster.getGroup(EAST, ScenarioCluster.createKey(0));
-            IntStream.iterate(0, index -> index + 1)
-                    .filter(index -> cluster.getGroup(EAST, ScenarioCluster.createKey(index))
-                            .equals(group))
-                    .limit(800)
-                    .forEach(index -> scenario.putDocument(EAST, index));
-            scenario.waitUntilQuiescent();
-            var membership =
-                    cluster.findLeader(group).orElseThrow().getRaftStatus().membership();
-            for (SimulatedNode node : cluster.getNodes(EAST)) {
-                if (!membership.isMember(node.getId().number())) {
-                    node.getVolume().limitCapacity(RESERVE_BYTES * 9 / 4);
-                }
-            }
-            cluster.getNodes(EAST).get(membership.voters().getLast() - 1).killProcess();
+            killVoterOfLargePartition().getVolume().limitCapacity(RESERVE_BYTES * 9 / 4);
 
             int moveCount = 0;
             boolean hadLearner = false;
@@ -119,6 +110,47 @@ class PlacementSpaceTest {
             }
 
             assertThat(moveCount).isOne();
+        }
+
+        @ParameterizedTest
+        @ValueSource(ints = {1, 8})
+        void repeatsMoveAfterAnotherProgramFreesSpace(int shortageSeconds) {
+            SimulatedNode receiver = killVoterOfLargePartition();
+            int receiverNumber = receiver.getId().number();
+            receiver.getVolume().limitCapacity(RESERVE_BYTES * 20);
+            cluster.getScheduler().runFor(REPLACEMENT_DELAY.minusSeconds(5));
+            receiver.getProcess().getEngineEnvironment().setFlushStalled(true);
+            scenario.waitUntil(() -> getMembership().learners().contains(receiverNumber));
+
+            receiver.getVolume().limitFreeSpace(RESERVE_BYTES / 2);
+            cluster.getScheduler().runFor(Duration.ofSeconds(shortageSeconds));
+            assertThat(getMembership().isMember(receiverNumber)).isFalse();
+            receiver.getProcess().getEngineEnvironment().setFlushStalled(false);
+            receiver.getVolume().removeLimit();
+            receiver.getVolume().limitCapacity(RESERVE_BYTES * 15);
+            cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+            assertThat(getMembership().voters()).contains(receiverNumber);
+        }
+
+        /** Returns the only node that can replace the voter. */
+        private SimulatedNode killVoterOfLargePartition() {
+            IntStream.iterate(0, index -> index + 1)
+                    .filter(index -> cluster.getGroup(EAST, ScenarioCluster.createKey(index))
+                            .equals(group))
+                    .limit(800)
+                    .forEach(index -> scenario.putDocument(EAST, index));
+            scenario.waitUntilQuiescent();
+            Membership membership = getMembership();
+            cluster.getNodes(EAST).get(membership.voters().getLast() - 1).killProcess();
+            return cluster.getNodes(EAST).stream()
+                    .filter(node -> !membership.isMember(node.getId().number()))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        private Membership getMembership() {
+            return cluster.findLeader(group).orElseThrow().getRaftStatus().membership();
         }
     }
 

@@ -23,6 +23,7 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -337,6 +338,71 @@ class SalvageReinsertionTest {
         assertThat(listConflicts())
                 .map(SalvageReinsertionTest::describeConflict)
                 .isEmpty();
+    }
+
+    @Test
+    void recordsUnshippedWriteThatLostToOtherSiteBeforeLaterLocalWrite() {
+        putBody(EAST, keys.get(0), "initial");
+        stopStaleNode();
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "unshipped");
+        putBody(WEST, keys.get(0), "winner");
+        recoverOnStaleNode();
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(0), "later");
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .containsExactly("RECOVERY: unshipped < later");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "losers of the other site's write")
+    void recordsReplacedUnshippedWriteThatLostToOtherSite() {
+        putBody(EAST, keys.get(0), "initial");
+        stopStaleNode();
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "first");
+        putBody(EAST, keys.get(0), "second");
+        putBody(WEST, keys.get(0), "winner");
+        recoverOnStaleNode();
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(0), "later");
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(conflict -> decodeBody(conflict.loserContent()))
+                .as("losers of the other site's write")
+                .containsExactlyInAnyOrder("first", "second");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "purged records")
+    void reinsertsNoPurgedConflictRecord() {
+        Runnable healLink = scenario.cutLink();
+        putBody(WEST, keys.get(0), "loser");
+        putBody(EAST, keys.get(0), "winner");
+        healLink.run();
+        scenario.waitUntil(() -> !listConflicts().isEmpty());
+        stopStaleNode();
+        recoverOnStaleNode();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        assertThat(listConflicts()).hasSize(1);
+        Replica leader = waitForLeader();
+        leader.process()
+                .deliverInput(
+                        group.partition(),
+                        _ -> leader.partition().purgeConflicts(ConflictFilter.ALL, Duration.ZERO, _ -> {}));
+        scenario.waitUntil(() -> listConflicts().isEmpty());
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts()).as("purged records").isEmpty();
     }
 
     private NodeDisks copyDisks(SimulatedNode node) {

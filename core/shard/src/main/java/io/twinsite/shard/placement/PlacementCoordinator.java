@@ -72,6 +72,7 @@ public final class PlacementCoordinator {
         previousNodes = nodes;
         if (connectedNodes.isEmpty() || connectedNodes.first() != selfNumber) {
             loadHistory.clearSamples();
+            cancelledMoves.clearMoves();
             haveReplicasMoved = false;
             return false;
         }

@@ -15,6 +15,9 @@ public final class ReceiverSpace {
     /** A move is cancelled below this multiple of the reserve, before the receiver is full. */
     private static final double CANCEL_RESERVE_RATIO = 1.0625;
 
+    /** A capacity counts as increased above this multiple of the reserve, which is less than the gap between the two. */
+    private static final double MIN_INCREASE_RESERVE_RATIO = 0.125;
+
     private final Map<Integer, DiskUsage> usagesByNode = new HashMap<>();
     private final long replicaBytes;
 
@@ -39,6 +42,18 @@ public final class ReceiverSpace {
 
     boolean canContinueMoves(int node) {
         return hasFreeSpace(node, 0, CANCEL_RESERVE_RATIO);
+    }
+
+    /** Returns {@link DiskUsage#capacityBytes}, or {@link Long#MAX_VALUE} if {@code node} reports none. */
+    long getCapacityBytes(int node) {
+        DiskUsage usage = usagesByNode.get(node);
+        return usage == null ? Long.MAX_VALUE : usage.capacityBytes();
+    }
+
+    boolean hasCapacityIncreased(int node, long previousBytes) {
+        DiskUsage usage = usagesByNode.get(node);
+        return usage != null
+                && usage.capacityBytes() - previousBytes > usage.reserveBytes() * MIN_INCREASE_RESERVE_RATIO;
     }
 
     private boolean hasFreeSpace(int node, long addedBytes, double reserveRatio) {

@@ -13,12 +13,17 @@ public final class DiskMonitor {
     /** Measuring the engine visits each of its files. */
     private static final int POLLS_PER_ENGINE_MEASUREMENT = 20;
 
+    /** A change of the free space by this fraction of the reserve causes an earlier measurement. */
+    private static final int MEASUREMENT_RESERVE_DIVISOR = 16;
+
     private final Volume volume;
     private final DiskReserve reserve;
     private volatile SpaceLevel level = SpaceLevel.AVAILABLE;
     private volatile boolean isFullInjected;
     private long pollCount;
     private volatile long engineBytes;
+    private volatile long capacityBytes;
+    private long measuredFreeBytes;
 
     /** Releases the preallocated space if the start may need it. Create the monitor before opening the log and the engine. */
     public DiskMonitor(Volume volume, DiskReserve reserve) {
@@ -55,7 +60,7 @@ public final class DiskMonitor {
 
     /** Thread-safe. */
     public DiskUsage getUsage() {
-        return new DiskUsage(applyInjectedFault(getFreeBytes()), reserve.reserveBytes(), engineBytes);
+        return new DiskUsage(applyInjectedFault(getFreeBytes()), reserve.reserveBytes(), engineBytes, capacityBytes);
     }
 
     /** Returns the free space above {@link SpaceLevel#EXHAUSTED}. Thread-safe. */
@@ -75,10 +80,18 @@ public final class DiskMonitor {
         level = newLevel;
         wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
         engine.setFreeSpace(new FreeSpace(freeBytes - targetBytes, newLevel != SpaceLevel.AVAILABLE));
-        if (pollCount++ % POLLS_PER_ENGINE_MEASUREMENT == 0) {
-            engineBytes = engine.getDiskBytes();
-        }
+        measureFilesIfDue(wal, engine, applyInjectedFault(freeBytes));
         return newLevel;
+    }
+
+    private void measureFilesIfDue(WriteAheadLog wal, StorageEngine engine, long freeBytes) {
+        if (pollCount++ % POLLS_PER_ENGINE_MEASUREMENT == 0
+                || Math.abs(freeBytes - measuredFreeBytes) > reserve.reserveBytes() / MEASUREMENT_RESERVE_DIVISOR) {
+            measuredFreeBytes = freeBytes;
+            engineBytes = engine.getDiskBytes();
+            // The sum overflows on a volume that reports unlimited space.
+            capacityBytes = Math.max(freeBytes, freeBytes + engineBytes + wal.getDiskBytes());
+        }
     }
 
     private long applyInjectedFault(long freeBytes) {

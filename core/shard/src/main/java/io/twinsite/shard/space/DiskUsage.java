@@ -5,5 +5,6 @@ package io.twinsite.shard.space;
  *
  * @param freeBytes includes the preallocated space
  * @param reserveBytes see {@link DiskReserve#reserveBytes}
+ * @param capacityBytes the free space plus the size of the engine and the log, which this node's writes leave unchanged
  */
-public record DiskUsage(long freeBytes, long reserveBytes, long engineBytes) {}
+public record DiskUsage(long freeBytes, long reserveBytes, long engineBytes, long capacityBytes) {}

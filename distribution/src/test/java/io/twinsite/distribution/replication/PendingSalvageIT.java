@@ -1,0 +1,65 @@
+package io.twinsite.distribution.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.MemberState;
+import io.twinsite.protocol.http.SitePlacement;
+import io.twinsite.testing.ExpectedFailure;
+import io.twinsite.tools.api.ApiRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A node's salvage files hold the only copy of a write while the link is down. */
+class PendingSalvageIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(30);
+
+    @Test
+    @ExpectedFailure(messagePattern = "state of a node with pending salvage files")
+    void removesNoNodeWithPendingSalvageFiles() throws IOException, InterruptedException {
+        CLUSTER.runTwinsite("cluster", "ok-to-stop", "west-3", "--wait=60s").assertSuccess();
+        CLUSTER.getLink().cutLink();
+        CLUSTER.getNode("west-3").kill();
+        Conditions.waitUntilAsserted(() -> CLUSTER.putDocument("west", "unshipped", "1"));
+        List.of("west-1", "west-2").forEach(name -> CLUSTER.getNode(name).kill());
+        CLUSTER.startNodes("west-3");
+        Conditions.waitUntilAsserted(() -> assertThat(
+                        CLUSTER.runTwinsite("cluster", "recover", "--site=west").stderr())
+                .contains("16 partitions of west cannot serve"));
+        CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes", "--single-copy")
+                .assertSuccess();
+        CLUSTER.startNodes("west-1", "west-2");
+        CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
+
+        CLUSTER.getClient("west").fetchJson(ApiRequest.post(ApiPaths.NODE_REMOVE, "west-1"), SitePlacement.class);
+        long deadlineNanos = System.nanoTime() + REMOVAL_TIMEOUT.toNanos();
+        while (readState() != MemberState.REMOVED && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(Duration.ofMillis(200));
+        }
+
+        Path directory = CLUSTER.getLocalCluster().getDataDirectory(NodeName.parse("west-1"));
+        try (var files = Files.list(directory.resolve("salvage"))) {
+            assertThat(files).anyMatch(file -> file.toString().endsWith(".pending"));
+        }
+        assertThat(readState()).as("state of a node with pending salvage files").isEqualTo(MemberState.LEAVING);
+    }
+
+    private static MemberState readState() {
+        return CLUSTER.getClient("west")
+                .fetchJson(ApiRequest.get(ApiPaths.CLUSTER_NODES), SitePlacement.class)
+                .findNode("west-1")
+                .orElseThrow()
+                .state();
+    }
+}
