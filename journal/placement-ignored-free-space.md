@@ -14,6 +14,13 @@ all its incoming moves, at the site's mean replica size. It is cancelled if the 
 A review of this fix found that a partition far above the mean was sent to the same node after each cancellation. The
 coordinator now avoids that pair for 10 minutes.
 
+An independent test showed that this delay also followed a shortage of seconds that another program had caused. Each node now
+reports its capacity: the free space plus its engine and log, measured together. A cancellation does not change that sum, so the
+move is retried once it rises by an eighth of the reserve, at most three times. Comparing the free space with that at the
+move's start would not do, because it only returns to that value.
+
+`add-node` and `remove-node` do not name a node that waits only for such a retry.
+
 **Cost.** A partition keeps two live replicas until some node has room.
 
 **Test.** `PlacementSpaceTest`.

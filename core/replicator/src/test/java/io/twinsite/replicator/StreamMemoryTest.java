@@ -207,6 +207,23 @@ class StreamMemoryTest {
         assertThat(sites.drainAndVerify()).as("convergence time").isLessThan(Duration.ofSeconds(60));
     }
 
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*elided writes.*")
+    void elidesNoSmallBacklogAfterTargetHadNoLeader() {
+        var sites = new SimulatedSites(1, 1);
+        sites.advanceTime(Duration.ofSeconds(1));
+        sites.west.replicators.getFirst().stopPartition(0);
+        sites.writeRandomKeys(sites.east, 160, 8, 200);
+        sites.advanceTime(Duration.ofSeconds(40));
+
+        sites.west.moveLeader(0, 1);
+        sites.drainAndVerify();
+
+        assertThat(sites.east.getStatus().outbound().elidedCount())
+                .as("elided writes")
+                .isZero();
+    }
+
     /** Writes 30 versions of each document, on a link that carries one body in 2 s. */
     private static Duration convergeAfterRewrites(int partitionCount, int keysPerPartition, int bodyBytes) {
         var sites = createSitesWithOneTarget(1, partitionCount);

@@ -98,6 +98,22 @@ class LockUpgradeTest {
         assertThat(reader.hasRemaining()).isFalse();
     }
 
+    /** A leader of release 0.1 reads only the outer entry, and a rollback can elect one. */
+    @Test
+    @ExpectedFailure(messagePattern = "entries that release 0.1 drops")
+    void queuesNoIncrementThatRollbackDrops() {
+        var counter = Key.of("counter");
+        east.putDocument(counter, "0");
+        east.lockDocument(counter);
+
+        east.executeRequest(new Request.Write(counter, new Update.Increment(1, false, 0), Condition.NONE));
+
+        var queues = east.getContext().getStorage().getPartition(0).getTable(Table.QUEUES.getId());
+        assertThat(queues.scanRecords(new byte[0], null, 1, 1))
+                .as("entries that release 0.1 drops")
+                .noneMatch(row -> isPutWithFalseCondition(row.value()));
+    }
+
     @Test
     void appliesEditWithFlagsAfterUpgradeAndFailover() {
         east.executeRequest(new Request.Write(KEY, EDIT_WITH_FLAGS, Condition.NONE));
@@ -166,6 +182,15 @@ class LockUpgradeTest {
         east.runFor(Duration.ofMillis(100));
 
         assertThat(reply.getErrorCode()).isEqualTo(ErrorCode.AMBIGUOUS);
+    }
+
+    private static boolean isPutWithFalseCondition(byte[] value) {
+        var reader = new ByteReader(value);
+        return reader.readByte() == 2
+                && reader.readInt() == 0
+                && reader.readBytes().length > 0
+                && reader.readByte() == 3
+                && reader.readVarLong() == Long.MIN_VALUE;
     }
 
     private void upgradeAndFailOver() {
