@@ -34,6 +34,7 @@ import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.memory.MemoryEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +103,25 @@ class ColdReadTest {
         assertThat(found.document().metadata().version().site()).isEqualTo(EAST);
         assertThat(found.document().metadata().localAttributes().findJson("_import"))
                 .isEqualTo("2");
+    }
+
+    @Test
+    void readsNoContentForImportBehindUncommittedImport() {
+        putDocuments(EAST);
+        evictAllDocuments();
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+        var request = new Request.Write(createKey(0), edit, Condition.NONE);
+        Replica leader =
+                cluster.findLeader(cluster.getGroup(EAST, request.key())).orElseThrow();
+        var responses = new ArrayList<Response>();
+
+        leader.process().deliverInput(leader.group().partition(), shard -> {
+            shard.submitRequest(request, responses::add);
+            shard.submitRequest(request, responses::add);
+        });
+
+        scenario.waitUntil(() -> responses.size() == 2);
+        assertThat(responses).hasOnlyElementsOfType(Response.Written.class);
     }
 
     @Test

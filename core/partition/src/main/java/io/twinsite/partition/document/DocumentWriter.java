@@ -68,7 +68,10 @@ public final class DocumentWriter {
 
     /** Returns true only if the body and the user attributes take at most {@code maxBytes}. Reads no record. */
     boolean isContentWithin(Key key, DocumentMetadata current, int maxBytes) {
-        return isCommitted(current) && getCommittedDocuments().estimateSizeBytes(key) <= maxBytes;
+        // A cached attribute size makes the caller's exact check cheaper than the estimate.
+        boolean mayEstimate =
+                isCommitted(current) || (!state.hasPendingContent(key) && findAttributeSize(key, current) == null);
+        return mayEstimate && getCommittedDocuments().estimateSizeBytes(key) <= maxBytes;
     }
 
     /** Returns at least the stored size of the body and the user attributes. Reads no record. */
@@ -79,8 +82,8 @@ public final class DocumentWriter {
     }
 
     int getUserAttributeBytes(Key key, DocumentMetadata current) {
-        var size = lastAttributeSize;
-        if (size == null || !size.key().equals(key) || !size.version().equals(current.version())) {
+        var size = findAttributeSize(key, current);
+        if (size == null) {
             var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
             var content = document == null ? state.getContent(key) : document.content();
             size = new AttributeSize(
@@ -88,6 +91,11 @@ public final class DocumentWriter {
             lastAttributeSize = size;
         }
         return size.sizeBytes();
+    }
+
+    private @Nullable AttributeSize findAttributeSize(Key key, DocumentMetadata current) {
+        var size = lastAttributeSize;
+        return size != null && size.key().equals(key) && size.version().equals(current.version()) ? size : null;
     }
 
     BaseDocument getBase(Key key) {

@@ -116,6 +116,11 @@ public final class LeaderState {
         return committed.getBodyDecoder();
     }
 
+    /** Returns whether an uncommitted effect has replaced the content of {@code key}. */
+    public boolean hasPendingContent(Key key) {
+        return overlay.hasPendingContent(key);
+    }
+
     /** Returns the newest content as it is stored, which may be compressed. */
     public Content getContent(Key key) {
         return overlay.getContent(key);

@@ -61,6 +61,10 @@ final class Overlay {
         return pending != null ? pending.metadata() : storage.getDocuments().findCachedMetadata(key);
     }
 
+    boolean hasPendingContent(Key key) {
+        return getPendingContent(key) != null;
+    }
+
     Content getContent(Key key) {
         var pendingContent = getPendingContent(key);
         if (LOST_CONTENT.equals(pendingContent)) {
