@@ -206,10 +206,15 @@ public final class Partition implements StateMachine {
         return state.getContext().getMergeSpace(state.getPartition()) != MergeSpace.AMPLE;
     }
 
-    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers wait for that room. */
+    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers wait for that room, and true below the minimum rate. */
     public boolean hasStorageRoomFor(long pendingBytes, long sizeBytes) {
-        return !state.getContext().hasWaitingFollower()
-                && state.getContext().getStorage().hasRoomFor(pendingBytes, sizeBytes);
+        ShardContext context = state.getContext();
+        return (!context.hasWaitingFollower() && context.getStorage().hasRoomFor(pendingBytes, sizeBytes))
+                || context.getInboundFloor().canAdmitMessage(sizeBytes);
+    }
+
+    public void recordInboundCost(long costBytes) {
+        state.getContext().getInboundFloor().recordCost(costBytes);
     }
 
     public boolean isLeader() {

@@ -93,6 +93,7 @@ public final class PartitionTargetStore implements TargetStore {
     @Override
     public void recordCost(long costBytes) {
         throttle.recordCost(costBytes);
+        partition.recordInboundCost(costBytes);
     }
 
     @Override
