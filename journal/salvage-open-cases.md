@@ -4,7 +4,6 @@
 
 | Symptom | Cause | Possible fix | Test |
 |---|---|---|---|
-| `remove-node` completes while the node has pending salvage files, whose writes then never return | The coordinator counts only replicas, and a removed node exits | Report the files with the replicas, and let the removal wait and say why | `PendingSalvageIT` |
 | Of a key's unshipped writes that all lost to the other site, only the last gets a record, if this site has written the key again | `SalvagedWriteResolver` skips a replaced write that has a successor. The vector does not tell whether that successor landed or lost | Judge a key's writes together | `SalvageReinsertionTest.recordsReplacedUnshippedWriteThatLostToOtherSite` |
 | A conflict record that was purged after the recovery returns | A purge leaves no trace of a record's identity | Keep the purges' filters and cutoffs, with the lineage | `SalvageReinsertionTest.reinsertsNoPurgedConflictRecord` |
 

@@ -8,7 +8,6 @@ import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.protocol.http.SitePlacement;
-import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.api.ApiRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +25,6 @@ class PendingSalvageIT {
     private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(30);
 
     @Test
-    @ExpectedFailure(messagePattern = "state of a node with pending salvage files")
     void removesNoNodeWithPendingSalvageFiles() throws IOException, InterruptedException {
         CLUSTER.runTwinsite("cluster", "ok-to-stop", "west-3", "--wait=60s").assertSuccess();
         CLUSTER.getLink().cutLink();
@@ -53,6 +51,10 @@ class PendingSalvageIT {
             assertThat(files).anyMatch(file -> file.toString().endsWith(".pending"));
         }
         assertThat(readState()).as("state of a node with pending salvage files").isEqualTo(MemberState.LEAVING);
+
+        CLUSTER.getLink().healLink();
+        Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.REMOVED));
+        CLUSTER.waitForDocument("east", "unshipped", "1");
     }
 
     private static MemberState readState() {
