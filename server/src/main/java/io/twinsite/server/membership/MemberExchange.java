@@ -2,6 +2,7 @@ package io.twinsite.server.membership;
 
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.ClusterMembers;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Merges the member table with every node of both sites after a boot, a change or a reconnect. Silent otherwise. */
 final class MemberExchange {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final NodeServices services;
     private final MemberRegistry registry;
@@ -58,10 +60,17 @@ final class MemberExchange {
                 .anyMatch(member -> member.initial() && hasMergedTableOf(ClusterMembers.toNodeId(member.name())));
     }
 
-    /** Returns whether a majority of this site has stored the current table. */
+    /** Returns whether a majority of this site has stored the current table. A new node may not be connected yet. */
     boolean replicateToMajority() {
         List<NodeId> nodes = services.members().getNodeIds(services.self().site());
-        return Collections.frequency(Blocking.mapConcurrently(nodes, this::tryExchange), true) > nodes.size() / 2;
+        var deadline = Deadline.fromNow(TIMEOUT);
+        while (Collections.frequency(Blocking.mapConcurrently(nodes, this::tryExchange), true) <= nodes.size() / 2) {
+            if (deadline.hasExpired()) {
+                return false;
+            }
+            Blocking.sleepFor(RETRY_INTERVAL);
+        }
+        return true;
     }
 
     /** Returns whether this process has merged the table of {@code node}. */
