@@ -206,15 +206,10 @@ public final class Partition implements StateMachine {
         return state.getContext().getMergeSpace(state.getPartition()) != MergeSpace.AMPLE;
     }
 
-    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers wait for that room, and true below the minimum rate. */
+    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers wait for that room. */
     public boolean hasStorageRoomFor(long pendingBytes, long sizeBytes) {
-        ShardContext context = state.getContext();
-        return (!context.hasWaitingFollower() && context.getStorage().hasRoomFor(pendingBytes, sizeBytes))
-                || context.getInboundFloor().canAdmitMessage(sizeBytes);
-    }
-
-    public void recordInboundCost(long costBytes) {
-        state.getContext().getInboundFloor().recordCost(costBytes);
+        return !state.getContext().hasWaitingFollower()
+                && state.getContext().getStorage().hasRoomFor(pendingBytes, sizeBytes);
     }
 
     public boolean isLeader() {

@@ -51,7 +51,6 @@ public final class ShardContext {
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
     private BooleanSupplier siteUpgradeCheck = () -> false;
     private final Budget fragmentBytes;
-    private final InboundFloor inboundFloor;
     private final Budget salvageSlots = new Budget(1);
     private final ChangeRing changeRing;
     private final RemoteClocks remoteClocks = new RemoteClocks();
@@ -91,7 +90,6 @@ public final class ShardContext {
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
         this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
-        this.inboundFloor = new InboundFloor(clock, settings.maxPendingBytes());
         this.changeRing = new ChangeRing(settings.changeFeedBytes(), clusterVersion);
         storage.attachRing(changeRing);
     }
@@ -119,10 +117,6 @@ public final class ShardContext {
     /** Returns whether the engine's room is due to followers, whose entries have committed and cannot wait for long. */
     public boolean hasWaitingFollower() {
         return getMonotonicNanos() < followerPriorityEndNanos;
-    }
-
-    public InboundFloor getInboundFloor() {
-        return inboundFloor;
     }
 
     public void runAtFlush(Runnable action) {

@@ -93,7 +93,6 @@ public final class PartitionTargetStore implements TargetStore {
     @Override
     public void recordCost(long costBytes) {
         throttle.recordCost(costBytes);
-        partition.recordInboundCost(costBytes);
     }
 
     @Override
