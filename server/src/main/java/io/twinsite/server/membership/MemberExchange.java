@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Merges the member table with every node of both sites after a boot, a change or a reconnect. Silent otherwise. */
 final class MemberExchange {
@@ -62,9 +63,13 @@ final class MemberExchange {
 
     /** Returns whether a majority of this site has stored the current table. A new node may not be connected yet. */
     boolean replicateToMajority() {
-        List<NodeId> nodes = services.members().getNodeIds(services.self().site());
-        var deadline = Deadline.fromNow(TIMEOUT);
-        while (Collections.frequency(Blocking.mapConcurrently(nodes, this::tryExchange), true) <= nodes.size() / 2) {
+        return repeatUntilMajority(services.members().getNodeIds(services.self().site()), this::tryExchange, TIMEOUT);
+    }
+
+    /** Returns whether {@code attempt} succeeded for most of {@code nodes} in one round before {@code timeout}. */
+    static boolean repeatUntilMajority(List<NodeId> nodes, Predicate<NodeId> attempt, Duration timeout) {
+        var deadline = Deadline.fromNow(timeout);
+        while (Collections.frequency(Blocking.mapConcurrently(nodes, attempt::test), true) <= nodes.size() / 2) {
             if (deadline.hasExpired()) {
                 return false;
             }
