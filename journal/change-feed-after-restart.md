@@ -10,6 +10,8 @@
 
 **Cost.** About 50 bytes per write, one more sync per flush, and 17 MiB of disk per shard.
 
-**Still open.** A snapshot does not carry the ring, so a replica that is rebuilt or moved coalesces earlier changes. So does a node whose `shard_count` changed.
+**Rebuilt and moved replicas** had the same symptom, because a snapshot did not carry the ring. From cluster version 3 it starts with the partition's retained changes, in blocks of 32 KiB. The importer appends them to its shard's ring, where they displace the oldest changes as a log replay would, and stores its own reference in the header. An export copies up to 16 MiB into the heap until those blocks are sent.
 
-**Tests.** `ChangeFeedTest.retainsRecentChangesAcrossRestart`, `ChangeRingRestartTest`. `retainsRecentChangesAtReplicaFromSnapshot` is expected to fail.
+**Limit.** A node whose `shard_count` changed starts without the changes of the partitions that moved to another shard.
+
+**Tests.** `ChangeFeedTest.retainsRecentChangesAcrossRestart`, `ChangeRingRestartTest`. For snapshots, `ChangeFeedTest.retainsRecentChangesAtReplicaFromSnapshot` and `retainsImportedChangesAndVersionsAcrossRestart`.

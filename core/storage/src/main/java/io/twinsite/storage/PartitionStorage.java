@@ -2,7 +2,9 @@ package io.twinsite.storage;
 
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +47,18 @@ public interface PartitionStorage {
 
     /** Captures the whole partition as of the applied index. Call it between log entries. */
     default SnapshotExport openExport() {
-        return openExport(Set.of());
+        return openExport(Set.of(), List.of());
     }
 
-    /** Like {@link #openExport()}, but a damaged document of {@code lostKeys} arrives damaged instead of ending the export. */
-    SnapshotExport openExport(Set<Key> lostKeys);
+    /**
+     * Like {@link #openExport()}, but a damaged document of {@code lostKeys} arrives damaged instead of ending the export.
+     *
+     * @param attachments state that the engine does not store, for the importing replica's {@link #setAttachmentListener}
+     */
+    SnapshotExport openExport(Set<Key> lostKeys, List<byte[]> attachments);
+
+    /** Registers the receiver of an import's attachments, which arrive in order. */
+    void setAttachmentListener(Consumer<byte[]> listener);
 
     /** Clears the partition and starts filling it from a snapshot. An unfinished import needs no cleanup. */
     SnapshotImport beginImport();

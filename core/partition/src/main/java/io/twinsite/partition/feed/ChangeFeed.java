@@ -18,10 +18,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's change feed. Sequences are replicated state, so a cursor is valid on every replica. */
 public final class ChangeFeed {
+    private static final int EXPORTED_BLOCK_BYTES = 32 << 10;
+
     private final ChangeRing ring;
     private final DocumentTable documents;
     private final LostDocuments lostDocuments;
@@ -31,18 +34,54 @@ public final class ChangeFeed {
     private long lastSequence;
     private long removedSequence;
 
+    // The last change of the snapshot that is being imported.
+    private long importedOffset = ChangeRing.NO_RECORD;
+    private long importedSequence;
+
     public ChangeFeed(ChangeRing ring, DocumentTable documents, LostDocuments lostDocuments) {
         this.ring = ring;
         this.documents = documents;
         this.lostDocuments = lostDocuments;
     }
 
-    /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. */
+    /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. Adopts imported ones. */
     public void resetSequences(long sequence, long newRemovedSequence) {
-        lastOffset = ChangeRing.NO_RECORD;
+        lastOffset = sequence == importedSequence ? importedOffset : ChangeRing.NO_RECORD;
+        importedOffset = ChangeRing.NO_RECORD;
+        importedSequence = 0;
         lastSequence = sequence;
         publishedSequence.setRelease(lastSequence);
         removedSequence = newRemovedSequence;
+    }
+
+    /** Returns the retained changes for a snapshot, oldest first. A block holds the sequence before it, then records. */
+    public List<byte[]> exportChanges() {
+        long[] offsets = LongStream.iterate(lastOffset, ring::isRetained, ring::getPreviousOffset)
+                .toArray();
+        var blocks = new ArrayList<byte[]>();
+        var writer = new ByteWriter();
+        for (int remainingCount = offsets.length; remainingCount > 0; writer.clear()) {
+            writer.writeVarLong(lastSequence - remainingCount);
+            while (remainingCount > 0 && writer.getSize() < EXPORTED_BLOCK_BYTES) {
+                ring.writeRecord(offsets[--remainingCount], writer);
+            }
+            blocks.add(writer.toByteArray());
+        }
+        return blocks;
+    }
+
+    /** Adds the next block of {@link #exportChanges} to the ring. The feed serves it after {@link #resetSequences}. */
+    public void importChanges(byte[] block) {
+        var reader = new ByteReader(block);
+        long precedingSequence = reader.readVarLong();
+        if (precedingSequence != importedSequence) {
+            importedOffset = ChangeRing.NO_RECORD;
+            importedSequence = precedingSequence;
+        }
+        while (reader.hasRemaining()) {
+            importedOffset = ring.appendRecord(importedOffset, reader);
+            importedSequence++;
+        }
     }
 
     /** Writes a reference to the last change in this shard's ring, if it is retained. */

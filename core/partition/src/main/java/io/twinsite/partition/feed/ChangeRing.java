@@ -1,5 +1,7 @@
 package io.twinsite.partition.feed;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -38,7 +40,7 @@ public final class ChangeRing implements RingContent {
     }
 
     /** Appends a record, overwriting the oldest ones, and returns its offset. */
-    @SuppressWarnings("EnumOrdinal") // The ordinal never leaves this process.
+    @SuppressWarnings("EnumOrdinal") // The ring's file and snapshots hold the ordinal, so new kinds must come last.
     long appendRecord(long previousOffset, Key key, Change.Kind kind, long timestamp, Site site, long cas) {
         long offset = endOffset;
         int startPosition = seekRecord(offset).position();
@@ -54,6 +56,21 @@ public final class ChangeRing implements RingContent {
             buffer.put(0, buffer, capacityBytes, buffer.position() - capacityBytes);
         }
         return offset;
+    }
+
+    /** Appends the record that another ring's {@link #writeRecord} wrote, and returns its offset. */
+    long appendRecord(long previousOffset, ByteReader reader) {
+        long timestamp = reader.readLong();
+        var site = Site.fromId(reader.readByte());
+        long cas = reader.readLong();
+        var kind = KINDS[reader.readByte()];
+        return appendRecord(previousOffset, new Key(reader.readRaw(reader.readByte())), kind, timestamp, site, cas);
+    }
+
+    /** Writes the retained record at {@code offset}, without its link. */
+    void writeRecord(long offset, ByteWriter writer) {
+        int position = seekRecord(offset).position();
+        writer.writeRaw(buffer.array(), position + Long.BYTES, getRecordBytes(position) - Long.BYTES);
     }
 
     @Override
@@ -103,7 +120,7 @@ public final class ChangeRing implements RingContent {
             return NO_RECORD;
         }
         int position = seekRecord(offset).position();
-        int sizeBytes = HEAD_BYTES + Byte.toUnsignedInt(buffer.get(position + HEAD_BYTES - 1));
+        int sizeBytes = getRecordBytes(position);
         if (sizeBytes > MAX_RECORD_BYTES || offset + sizeBytes > endOffset) {
             return NO_RECORD;
         }
@@ -132,6 +149,10 @@ public final class ChangeRing implements RingContent {
         byte[] keyBytes = new byte[Byte.toUnsignedInt(buffer.get())];
         buffer.get(keyBytes);
         return new Change(ChangeCursor.ofSequence(sequence), new Key(keyBytes), kind, version, cas, false);
+    }
+
+    private int getRecordBytes(int position) {
+        return HEAD_BYTES + Byte.toUnsignedInt(buffer.get(position + HEAD_BYTES - 1));
     }
 
     private ByteBuffer seekRecord(long offset) {

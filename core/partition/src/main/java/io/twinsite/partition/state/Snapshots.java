@@ -9,10 +9,11 @@ import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StagedSnapshot;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Connects Raft's snapshot transfer to the engine's. All replicated state is in the engine, so nothing is added. */
+/** Connects Raft's snapshot transfer to the engine's. Only the feed's recent changes are outside the engine. */
 public final class Snapshots {
     private final AppliedState state;
     private final PartitionStorage storage;
@@ -20,11 +21,15 @@ public final class Snapshots {
     public Snapshots(AppliedState state) {
         this.state = state;
         this.storage = state.getStorage();
+        storage.setAttachmentListener(state.getChangeFeed()::importChanges);
     }
 
     public SnapshotExport exportSnapshot(Set<Key> lostKeys) {
         boolean canSendLostKeys = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-        var export = storage.openExport(canSendLostKeys ? lostKeys : Set.of());
+        boolean canSendChanges = state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
+        var export = storage.openExport(
+                canSendLostKeys ? lostKeys : Set.of(),
+                canSendChanges ? state.getChangeFeed().exportChanges() : List.of());
         return new SnapshotExport() {
             @Override
             public byte @Nullable [] readChunk(int targetBytes) {
@@ -87,7 +92,7 @@ public final class Snapshots {
         return new StagedSnapshot.InstallListener() {
             @Override
             public void onStateReplaced() {
-                state.reloadHeader();
+                reloadImportedState();
             }
 
             @Override
@@ -109,7 +114,7 @@ public final class Snapshots {
             @Override
             public void finish(Listener listener) {
                 storageImport.finishImport();
-                state.reloadHeader();
+                reloadImportedState();
                 storage.requestFlush(() -> listener.onImportEnded(true));
             }
 
@@ -123,6 +128,15 @@ public final class Snapshots {
     public void clearState(Runnable onDurable) {
         clearStorage();
         storage.requestFlush(onDurable);
+    }
+
+    // The imported header refers to the exporter's change ring, so it must be encoded again before its flush.
+    private void reloadImportedState() {
+        state.reloadHeader();
+        if (storage.getAppliedIndex() > 0
+                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            storage.markApplied(storage.getAppliedIndex());
+        }
     }
 
     private void clearStorage() {

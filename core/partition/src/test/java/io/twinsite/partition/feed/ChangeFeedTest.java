@@ -11,7 +11,6 @@ import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
-import io.twinsite.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.SplittableRandom;
@@ -57,7 +56,6 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "changes after a snapshot")
     void retainsRecentChangesAtReplicaFromSnapshot() {
         east.putDocument(KEY, "a");
         var cursor = east.getQueries().getEndCursor();
@@ -71,6 +69,33 @@ class ChangeFeedTest {
                 .as("changes after a snapshot")
                 .extracting(Change::kind)
                 .containsExactly(Change.Kind.DELETE, Change.Kind.PUT);
+    }
+
+    @Test
+    void retainsImportedChangesAndVersionsAcrossRestart() {
+        var site = new TestSite(Site.EAST, TestSite.SETTINGS.withMemoryBudgets(64 << 20, 128 << 10));
+        var longKey = Key.of("k".repeat(200));
+        // The ring wraps around, and its retained part fills several blocks.
+        IntStream.range(0, 700).forEach(_ -> site.putDocument(longKey, "evicted"));
+        var cursor = site.getQueries().getEndCursor();
+        var replacedVersion = site.putDocument(KEY, "replaced").version();
+        site.executeRequest(Requests.createImport(KEY, null, Condition.EXISTS));
+        site.deleteDocument(KEY);
+        IntStream.range(0, 400).forEach(_ -> site.putDocument(longKey, "retained"));
+        var expectedChanges = site.getQueries().readChanges(cursor, 1000).changes();
+
+        site.rebuildFollower();
+        site.flushEngines();
+        site.restartReplicas();
+        site.failOver(0);
+
+        assertThat(site.getQueries().readChanges(cursor, 1000).changes())
+                .hasSize(403)
+                .isEqualTo(expectedChanges);
+        assertThat(site.getQueries().isVersionRetained(KEY, replacedVersion)).isTrue();
+        assertThat(site.getQueries().readChanges(ChangeCursor.START, 10).changes())
+                .isNotEmpty()
+                .allMatch(Change::coalesced);
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a partition's components, and flushes them together with its applied index and header. */
@@ -37,6 +38,7 @@ final class BufferedPartition implements PartitionStorage {
     private final List<BufferedComponent> components = new ArrayList<>();
 
     private @Nullable HeaderEncoder headerEncoder;
+    private Consumer<byte[]> attachmentListener = _ -> {};
     private byte[] header = NO_HEADER;
     private boolean isHeaderStale;
     private boolean isDirty;
@@ -135,15 +137,20 @@ final class BufferedPartition implements PartitionStorage {
     }
 
     @Override
-    public SnapshotExport openExport(Set<Key> lostKeys) {
-        return new SnapshotWriter(this, store.openSnapshot(partition), loader, lostKeys);
+    public SnapshotExport openExport(Set<Key> lostKeys, List<byte[]> attachments) {
+        return new SnapshotWriter(this, store.openSnapshot(partition), loader, lostKeys, attachments);
+    }
+
+    @Override
+    public void setAttachmentListener(Consumer<byte[]> listener) {
+        attachmentListener = listener;
     }
 
     @Override
     public SnapshotImport beginImport() {
         clear();
         isImporting = true;
-        return new SnapshotReader(this);
+        return new SnapshotReader(this, attachmentListener);
     }
 
     @Override

@@ -15,5 +15,8 @@ final class SnapshotFormat {
     /** From cluster version 2: the key of a lost document, whether its metadata is known, and that metadata. */
     static final int LOST_DOCUMENT = 5;
 
+    /** From cluster version 3: bytes that the state machine interprets. */
+    static final int ATTACHMENT = 6;
+
     private SnapshotFormat() {}
 }

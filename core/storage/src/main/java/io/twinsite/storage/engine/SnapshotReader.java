@@ -8,17 +8,20 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotImport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a snapshot's items into a cleared partition. Throws {@link MalformedDataException} for a bad chunk. */
 final class SnapshotReader implements SnapshotImport {
     private final BufferedPartition partition;
+    private final Consumer<byte[]> attachmentListener;
     private long itemCount;
     private long appliedIndex;
     private byte @Nullable [] header;
 
-    SnapshotReader(BufferedPartition partition) {
+    SnapshotReader(BufferedPartition partition, Consumer<byte[]> attachmentListener) {
         this.partition = partition;
+        this.attachmentListener = attachmentListener;
     }
 
     @Override
@@ -38,6 +41,7 @@ final class SnapshotReader implements SnapshotImport {
                 case SnapshotFormat.LOST_DOCUMENT -> readLostDocument(reader);
                 case SnapshotFormat.MUTATION -> readMutation(reader);
                 case SnapshotFormat.RECORD -> readRecord(reader);
+                case SnapshotFormat.ATTACHMENT -> attachmentListener.accept(reader.readBytes());
                 case SnapshotFormat.TRAILER -> readTrailer(reader);
                 default -> throw new MalformedDataException("unknown snapshot item: tag=" + tag);
             }

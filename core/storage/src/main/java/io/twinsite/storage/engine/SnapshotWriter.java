@@ -14,14 +14,16 @@ import io.twinsite.storage.SnapshotExport;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeyValueStore;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Encodes a point-in-time view of a partition: documents, then mutations, then each table, then the trailer. */
+/** Encodes a point-in-time view of a partition: attachments, documents, mutations, each table, then the trailer. */
 final class SnapshotWriter implements SnapshotExport {
     private final KeyValueStore.Snapshot storeSnapshot;
     private final DocumentBackend.DocumentSnapshot documents;
@@ -29,6 +31,7 @@ final class SnapshotWriter implements SnapshotExport {
     private final List<BufferedTable> tables;
     private final long appliedIndex;
     private final byte[] header;
+    private final Queue<byte[]> attachments;
 
     private final Map<Key, StoredDocument> lostDocuments = new TreeMap<>();
     private long nextPosition = ScanOrder.START;
@@ -42,7 +45,11 @@ final class SnapshotWriter implements SnapshotExport {
     private boolean isClosed;
 
     SnapshotWriter(
-            BufferedPartition partition, KeyValueStore.Snapshot storeSnapshot, StoreLoader loader, Set<Key> lostKeys) {
+            BufferedPartition partition,
+            KeyValueStore.Snapshot storeSnapshot,
+            StoreLoader loader,
+            Set<Key> lostKeys,
+            List<byte[]> attachments) {
         var reader = loader.wrapReader(storeSnapshot);
         this.storeSnapshot = storeSnapshot;
         this.documents = partition.getDocuments().openSnapshot(storeSnapshot);
@@ -52,6 +59,7 @@ final class SnapshotWriter implements SnapshotExport {
                 .toList();
         this.appliedIndex = partition.getAppliedIndex();
         this.header = partition.getHeader();
+        this.attachments = new ArrayDeque<>(attachments);
         this.nextSequence = mutationLog.getFirstSequence();
         lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
     }
@@ -108,7 +116,10 @@ final class SnapshotWriter implements SnapshotExport {
     private void writeItems(ByteWriter chunk, int targetBytes) {
         do {
             int remainingBytes = Math.max(1, targetBytes - chunk.getSize());
-            if (nextPosition != ScanOrder.END) {
+            if (!attachments.isEmpty()) {
+                beginItem(chunk, SnapshotFormat.ATTACHMENT);
+                chunk.writeBytes(attachments.remove());
+            } else if (nextPosition != ScanOrder.END) {
                 writeDocuments(chunk, remainingBytes);
             } else if (nextSequence <= mutationLog.getLastSequence()) {
                 writeMutations(chunk, remainingBytes);
