@@ -48,6 +48,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     long readBytes;
     boolean commitsStalled;
     boolean closing;
+    boolean diskFull;
     boolean overloaded;
     boolean nearOverload;
 
@@ -179,7 +180,12 @@ final class SlowStore implements ChangeSource, TargetStore {
 
     @Override
     public boolean isClosing() {
-        return closing;
+        return closing || diskFull;
+    }
+
+    @Override
+    public boolean hasRefusedForDiskSpace() {
+        return diskFull;
     }
 
     @Override

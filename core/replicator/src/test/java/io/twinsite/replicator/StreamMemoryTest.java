@@ -208,7 +208,6 @@ class StreamMemoryTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*elided writes.*")
     void elidesNoSmallBacklogAfterTargetHadNoLeader() {
         var sites = new SimulatedSites(1, 1);
         sites.advanceTime(Duration.ofSeconds(1));
@@ -222,6 +221,21 @@ class StreamMemoryTest {
         assertThat(sites.east.getStatus().outbound().elidedCount())
                 .as("elided writes")
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 0", "40, 152"})
+    void elidesSmallBacklogOnlyAfterTargetWasFullFor30Seconds(int fullSeconds, int expectedElidedCount) {
+        var sites = createSitesWithOneTarget(1, 1);
+        SlowStore target = sites.west.stores.getFirst();
+        target.diskFull = true;
+        sites.writeRandomKeys(sites.east, 160, 8, 200);
+        sites.advanceTime(Duration.ofSeconds(fullSeconds));
+
+        target.diskFull = false;
+        sites.drainAndVerify();
+
+        assertThat(sites.east.getStatus().outbound().elidedCount()).isEqualTo(expectedElidedCount);
     }
 
     /** Writes 30 versions of each document, on a link that carries one body in 2 s. */

@@ -46,6 +46,9 @@ public interface TargetStore {
         return isClosing();
     }
 
+    /** Returns whether the last refusal was for lack of disk space. Always false if the source may be unable to decode that cause. */
+    boolean hasRefusedForDiskSpace();
+
     /** Returns whether the store is too far behind to take more. Mutations then wait, and flow control stops the source. */
     boolean isOverloaded();
 

@@ -259,7 +259,7 @@ public final class Receiver {
         int partition = open.partition();
         TargetStore target = targets[partition];
         if (target == null || !target.admitHandshake(open.offer())) {
-            link.addMessage(new Message.Closed(partition));
+            link.addMessage(new Message.Closed(partition, target != null && target.hasRefusedForDiskSpace()));
             return;
         }
         if (findSession(link, partition) == null) {
@@ -285,7 +285,7 @@ public final class Receiver {
     private void closeSession(int partition) {
         InboundSession session = sessions[partition];
         if (session != null) {
-            session.link.addMessage(new Message.Closed(partition));
+            session.link.addMessage(new Message.Closed(partition, session.target.hasRefusedForDiskSpace()));
             dropSession(partition);
         }
     }

@@ -33,7 +33,7 @@ final class StreamSender {
     /** Whether the node at {@link #remoteAddress} has closed a session, and has accepted none since. */
     private boolean isRefused;
 
-    /** When the target first refused the backlog after {@link #checkpoint}. */
+    /** When the target first refused the backlog after {@link #checkpoint} for lack of disk space. */
     private long refusalStartNanos = NOT_REFUSED;
 
     /** The end of a backlog that was refused for so long that it is elided. A full target may lack room for the rest. */
@@ -159,9 +159,11 @@ final class StreamSender {
         switch (message) {
             case Message.Acknowledgement acknowledgement -> handleAcknowledgement(current, acknowledgement);
             case Message.Opened opened -> handleOpened(current, opened, nowNanos);
-            case Message.Closed _ -> {
+            case Message.Closed closed -> {
                 isRefused = true;
-                recordRefusal(nowNanos);
+                if (closed.isDiskFull()) {
+                    recordRefusal(nowNanos);
+                }
                 current.onClosedByTarget();
                 retryLater(nowNanos);
             }

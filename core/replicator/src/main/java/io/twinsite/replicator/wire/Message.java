@@ -44,8 +44,8 @@ public sealed interface Message {
     /** Answers the {@link Open} with the same {@code nonce}. */
     record Opened(int partition, long nonce, StreamPosition position) implements ToSource {}
 
-    /** Refuses or ends a stream; the source must repeat the handshake. */
-    record Closed(int partition) implements ToSource {}
+    /** Refuses or ends a stream; the source must repeat the handshake. {@code isDiskFull} needs cluster version 3. */
+    record Closed(int partition, boolean isDiskFull) implements ToSource {}
 
     /** Reports the committed checkpoint, and the sequence up to which the source may trim its log. */
     record Acknowledgement(int partition, long checkpoint, long releasedSequence) implements ToSource {}

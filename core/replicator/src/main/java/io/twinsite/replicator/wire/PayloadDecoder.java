@@ -57,7 +57,8 @@ public final class PayloadDecoder {
                 new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages, true));
             case WireFormat.OPENED ->
                 new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages, false));
-            case WireFormat.CLOSED -> new Message.Closed(partition);
+            case WireFormat.CLOSED, WireFormat.CLOSED_DISK_FULL ->
+                new Message.Closed(partition, type == WireFormat.CLOSED_DISK_FULL);
             case WireFormat.BRANCH -> new Message.Branch(partition, messages.readVarLong());
             case WireFormat.BRANCH_STORED -> new Message.BranchStored(partition, messages.readVarLong());
             case WireFormat.BODIES -> readBodies(partition);

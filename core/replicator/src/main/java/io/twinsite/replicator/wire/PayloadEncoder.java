@@ -58,7 +58,8 @@ public final class PayloadEncoder {
                 messages.writeLong(opened.nonce());
                 opened.position().writeTo(messages);
             }
-            case Message.Closed(int partition) -> writeType(WireFormat.CLOSED, partition);
+            case Message.Closed(int partition, boolean isDiskFull) ->
+                writeType(isDiskFull ? WireFormat.CLOSED_DISK_FULL : WireFormat.CLOSED, partition);
             case Message.Branch(int partition, long branchId) -> writeBranch(WireFormat.BRANCH, partition, branchId);
             case Message.BranchStored(int partition, long branchId) ->
                 writeBranch(WireFormat.BRANCH_STORED, partition, branchId);

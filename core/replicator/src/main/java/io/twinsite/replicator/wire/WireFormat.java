@@ -32,6 +32,7 @@ final class WireFormat {
 
     static final int BRANCH = 13;
     static final int BRANCH_STORED = 14;
+    static final int CLOSED_DISK_FULL = 15;
 
     /** A message starts with the varint {@code partition << TYPE_BITS | type}: two bytes for 1,024 partitions. */
     static final int TYPE_BITS = 4;

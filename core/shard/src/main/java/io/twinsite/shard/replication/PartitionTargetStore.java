@@ -76,6 +76,11 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
+    public boolean hasRefusedForDiskSpace() {
+        return admission.hasRefusedMutations() && stream.canReportFullDisk();
+    }
+
+    @Override
     public boolean isNearOverload() {
         return stream.isStorageNearOverload();
     }

@@ -31,6 +31,10 @@ public final class InboundAdmission {
         return hasDiskSpace.getAsBoolean();
     }
 
+    public boolean hasRefusedMutations() {
+        return hasRefusedMutations;
+    }
+
     public boolean admitMutations() {
         hasRefusedMutations = !hasDiskSpace.getAsBoolean();
         return !hasRefusedMutations;
