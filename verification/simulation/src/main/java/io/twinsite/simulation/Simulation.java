@@ -68,8 +68,7 @@ public final class Simulation {
         this.logger = logger;
         scheduler = new Scheduler(seed);
         var profile = Profile.ofSeed(seed);
-        cluster = new SimulatedCluster(
-                scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite, profile.getDataScale()));
+        cluster = new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, nodesPerSite));
         cluster.setCpuSlowdownFactor(profile.getCpuSlowdownFactor());
         isPlanned = Math.floorMod(seed, PLANNED_RUN_PERIOD) == PLANNED_RUN_PERIOD - 1;
         hasEarlyFaults = !isPlanned && Math.floorMod(seed, EARLY_FAULT_PERIOD) == EARLY_FAULT_PERIOD - 1;

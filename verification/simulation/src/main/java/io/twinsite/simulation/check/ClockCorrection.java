@@ -9,9 +9,8 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.simulation.workload.Operation;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Rule 8: a wrong clock does not outlive its correction. Once all clocks are right, a write is dated at the true time
@@ -25,13 +24,16 @@ final class ClockCorrection implements Invariant {
     /** Covers coarse wall clocks, and the timestamps that a lock's holder reserves for its losers. */
     private static final long TOLERANCE_NANOS = Duration.ofMillis(300).toNanos();
 
+    /** The most by which a new key is dated beyond a purged tombstone that is in the future. */
+    private static final Duration MAX_PURGE_FLOOR_EXCESS = Duration.ofSeconds(32);
+
     private final SimulatedCluster cluster;
     private final CommitHistory history;
-    private final Set<GroupId> startedGroups = new HashSet<>();
-    private long lastNodeFaultNanos;
 
-    /** A partition that has never had the right time cannot detect that both sites' clocks are ahead. */
-    private long initialOffsetNanos;
+    /** The largest offset that a clock of the group's site had before the group's first leader. */
+    private final Map<GroupId, Long> initialOffsetsByGroup = new HashMap<>();
+
+    private long lastNodeFaultNanos;
 
     ClockCorrection(SimulatedCluster cluster, CommitHistory history) {
         this.cluster = cluster;
@@ -40,9 +42,8 @@ final class ClockCorrection implements Invariant {
 
     @Override
     public void onEntriesApplied(Replica replica) {
-        if (!startedGroups.contains(replica.group()) && replica.partition().isLeader()) {
-            startedGroups.add(replica.group());
-            initialOffsetNanos = getMaxCommonOffsetNanos();
+        if (replica.partition().isLeader()) {
+            initialOffsetsByGroup.computeIfAbsent(replica.group(), group -> getMaxOffsetNanos(group.site()));
         }
     }
 
@@ -72,12 +73,15 @@ final class ClockCorrection implements Invariant {
         long boundNanos = cluster.getSettings().store().clockSkewBound().toNanos();
         var previous = document.getStates().get(index - 1);
         long minTimestamp = SimulatedWallClock.toTrueWallNanos(operation.startNanos());
-        long maxTimestamp = Math.max(
-                SimulatedWallClock.toTrueWallNanos(operation.endNanos())
-                        + boundNanos
-                        + (previous.isDeleted() ? initialOffsetNanos : 0),
-                previous.version().timestamp());
+        long maxClockNanos = SimulatedWallClock.toTrueWallNanos(operation.endNanos()) + boundNanos;
+        long maxTimestamp = Math.max(maxClockNanos, previous.version().timestamp());
         long timestamp = written.version().timestamp();
+        if (timestamp > maxTimestamp + TOLERANCE_NANOS
+                && previous.isDeleted()
+                && followsFirstBootTombstone(operation, timestamp, maxClockNanos)) {
+            cluster.getScheduler().addCoverage("known_issue.future_purge_floor", 1);
+            return;
+        }
         Violation.checkThat(
                 timestamp >= minTimestamp - TOLERANCE_NANOS && timestamp <= maxTimestamp + TOLERANCE_NANOS,
                 "rule 8: a wrong clock dated a write after its correction",
@@ -109,6 +113,25 @@ final class ClockCorrection implements Invariant {
         }
     }
 
+    /**
+     * Matches a known issue. A partition that started with both sites' clocks ahead can purge a tombstone whose time has
+     * not come, and then dates its new keys just beyond that tombstone.
+     */
+    private boolean followsFirstBootTombstone(Operation operation, long timestamp, long maxClockNanos) {
+        GroupId group = cluster.getGroup(operation.site(), operation.getKey());
+        long offsetNanos = Math.min(
+                initialOffsetsByGroup.getOrDefault(group, 0L), initialOffsetsByGroup.getOrDefault(group.getPeer(), 0L));
+        return history.listDocumentIds().stream()
+                .filter(id -> cluster.getGroup(id.site(), id.key()).equals(group))
+                .flatMap(id -> history.getDocument(id.site(), id.key()).getStates().stream())
+                .filter(DocumentHistory.State::isDeleted)
+                .mapToLong(state -> state.version().timestamp())
+                .filter(tombstoneNanos ->
+                        tombstoneNanos > maxClockNanos && tombstoneNanos <= maxClockNanos + offsetNanos)
+                .anyMatch(tombstoneNanos ->
+                        timestamp > tombstoneNanos && timestamp - tombstoneNanos <= MAX_PURGE_FLOOR_EXCESS.toNanos());
+    }
+
     private boolean isSettledAt(long timeNanos) {
         onTimeElapsed(0);
         long lastFaultNanos = Math.max(lastNodeFaultNanos, cluster.getNetwork().getLastFaultNanos());
@@ -117,12 +140,13 @@ final class ClockCorrection implements Invariant {
 
     /** Returns the largest offset that a clock has had at each of the two sites. */
     private long getMaxCommonOffsetNanos() {
-        return Stream.of(Site.values())
-                .mapToLong(site -> cluster.getNodes(site).stream()
-                        .mapToLong(node -> node.getWallClock().getMaxOffsetNanos())
-                        .max()
-                        .orElseThrow())
-                .min()
+        return Math.min(getMaxOffsetNanos(Site.EAST), getMaxOffsetNanos(Site.WEST));
+    }
+
+    private long getMaxOffsetNanos(Site site) {
+        return cluster.getNodes(site).stream()
+                .mapToLong(node -> node.getWallClock().getMaxOffsetNanos())
+                .max()
                 .orElseThrow();
     }
 }

@@ -172,7 +172,11 @@ final class LockDeadline implements Invariant {
             resetTimeouts(leader.group());
         }
         getLockTimeouts(leader.group()).replaceAll((_, timeoutNanos) -> timeoutNanos - elapsedNanos);
-        getEntryTimeouts(leader.group()).values().forEach(timeout -> timeout.subtractTime(elapsedNanos));
+        getEntryTimeouts(leader.group()).forEach((entry, timeout) -> {
+            if (!isLostByDisaster(leader, entry.key())) {
+                timeout.subtractTime(elapsedNanos);
+            }
+        });
         checkLocks(leader);
         checkQueueEntries(leader);
     }
@@ -200,7 +204,6 @@ final class LockDeadline implements Invariant {
             // The timeouts of the known entries keep running, and each is read on its own when it expires.
             cluster.getScheduler().addCoverage("lock.damaged_reads", 1);
         }
-        timeouts.keySet().removeIf(entry -> isLostByDisaster(leader, entry.key()));
         timeouts.forEach((entry, timeout) -> {
             if (timeout.isExpired() && isQueued(leader, entry)) {
                 throw new Violation(
@@ -212,12 +215,16 @@ final class LockDeadline implements Invariant {
         });
     }
 
-    /** The queue of a document whose last copy a disaster has destroyed waits for an operator. */
+    /**
+     * A write cannot be resolved against a version that no replica of the site can read, so its timeout pauses while the
+     * leader reports that loss to the operator.
+     */
     private boolean isLostByDisaster(Replica leader, Key key) {
         return !history.isIntact(leader.group())
                 && cluster.getNodes(leader.group().site()).stream().anyMatch(SimulatedNode::hadDamage)
                 && leader.getShard().getRecordRepairer().getStatus().lostDocuments().stream()
-                        .anyMatch(lost -> Objects.equals(key, lost.key()));
+                        .anyMatch(lost -> Objects.equals(key, lost.key()))
+                && cluster.isMetadataLost(leader.group(), key);
     }
 
     /** Orders the entries of {@code key} relative to a lock request, also between polls and without a leader. */

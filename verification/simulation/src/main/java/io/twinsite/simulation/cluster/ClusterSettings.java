@@ -34,11 +34,6 @@ public record ClusterSettings(
 
     /** Draws the settings. {@code nodesPerSite} is 0 for a random small cluster. */
     public static ClusterSettings drawSettings(Scheduler scheduler, int nodesPerSite) {
-        return drawSettings(scheduler, nodesPerSite, 1);
-    }
-
-    /** The slow snapshot rate grows with {@code dataScale}, so that it can move a run's data before the deadline. */
-    public static ClusterSettings drawSettings(Scheduler scheduler, int nodesPerSite, int dataScale) {
         int nodeCount = nodesPerSite > 0 ? nodesPerSite : scheduler.pickElement(List.of(3, 3, 3, 4, 5));
         int partitionCount =
                 nodesPerSite > 0 ? 2 * Integer.highestOneBit(nodesPerSite) : scheduler.pickElement(List.of(1, 2, 4));
@@ -54,7 +49,7 @@ public record ClusterSettings(
                                 scheduler.pickElement(List.of(16 << 10, 1 << 20)),
                                 Duration.ofMillis(scheduler.pickElement(List.of(50, 300, 5000)))),
                 scheduler.pickElement(List.of(1 << 10, 4 << 10, 32 << 10)),
-                drawRaftSettings(scheduler, partitionCount, dataScale),
+                drawRaftSettings(scheduler, partitionCount),
                 drawStoreSettings(scheduler),
                 new ReplicatorSettings(
                         ReplicatorSettings.DEFAULTS.frameInterval(),
@@ -99,7 +94,7 @@ public record ClusterSettings(
         return new ShardSettings(nodeId, partitionCount, shardCount, maxWalBytes, raft, store, replicator);
     }
 
-    private static RaftSettings drawRaftSettings(Scheduler scheduler, int partitionCount, int dataScale) {
+    private static RaftSettings drawRaftSettings(Scheduler scheduler, int partitionCount) {
         var defaults = RaftSettings.createDefault(partitionCount);
         return new RaftSettings(
                 defaults.groupIdLimit(),
@@ -108,7 +103,7 @@ public record ClusterSettings(
                 scheduler.pickElement(List.of(0L, defaults.entryCacheBytes())),
                 scheduler.pickElement(List.of(1 << 10, defaults.snapshotChunkBytes())),
                 scheduler.pickElement(List.of(1, defaults.maxConcurrentSnapshots())),
-                scheduler.pickElement(List.of(dataScale * (256L << 10), defaults.snapshotBytesPerSecond())));
+                scheduler.pickElement(List.of(256L << 10, defaults.snapshotBytesPerSecond())));
     }
 
     private static StoreSettings drawStoreSettings(Scheduler scheduler) {

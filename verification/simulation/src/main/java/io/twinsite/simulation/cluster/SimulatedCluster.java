@@ -14,6 +14,7 @@ import io.twinsite.shard.placement.InitialPlacement;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.ReplicaReport;
 import io.twinsite.shard.placement.SiteReplicas;
+import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,6 +121,13 @@ public final class SimulatedCluster {
                 .max(Comparator.comparingLong(replica -> replica.partition().getAppliedIndex()));
     }
 
+    /** Returns whether no running replica of {@code group} can read the metadata of {@code key}. */
+    public boolean isMetadataLost(GroupId group, Key key) {
+        return listReplicas(group).stream()
+                .map(replica -> replica.partition().getRecords().readMetadataCopy(ScanOrder.getPosition(key)))
+                .noneMatch(copy -> copy.metadataByKey().containsKey(key));
+    }
+
     /** Returns the reports of the nodes of {@code site} that are running and not paused. */
     public SiteReplicas collectReplicas(Site site) {
         var reportsByNode = new TreeMap<Integer, ReplicaReport>();
@@ -174,7 +182,7 @@ public final class SimulatedCluster {
         return cpuSlowdownFactor;
     }
 
-    List<Membership> getInitialMemberships() {
+    public List<Membership> getInitialMemberships() {
         return initialMemberships;
     }
 

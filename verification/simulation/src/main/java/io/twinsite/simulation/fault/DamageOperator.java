@@ -7,7 +7,9 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
+import io.twinsite.raft.Membership;
 import io.twinsite.raft.RecoveryEpochs;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.RecoveryPlanner;
@@ -16,10 +18,10 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
-import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Acts as the operator, after the faults have ended, in the cases of damage that no node may decide by itself. */
 record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListener) {
@@ -49,27 +51,47 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
         }
         // No fault here makes a second disk old. A recovery that would drop an entry known to be committed must fail
         // the run.
-        long commitIndex = replicas.stream()
-                .map(Replica::getRaftStatus)
-                .mapToLong(status -> Math.max(status.appliedIndex(), status.commitIndex()))
-                .max()
-                .orElseThrow();
-        if (replicas.stream()
-                .anyMatch(replica -> replica.node().getId().number() == order.node()
-                        && replica.getRaftStatus().lastIndex() < commitIndex)) {
+        if (!coversIndexes(order, replicas, status -> Math.max(status.appliedIndex(), status.commitIndex()))) {
             return false;
         }
         cluster.getScheduler().addCoverage("recovery.undecidable_commits", 1);
         return true;
     }
 
-    /** A voter that has never joined its group looks like a second lost disk, beside which the third may be stale. */
+    /**
+     * An initial voter that has never joined its group looks like a second lost disk, beside which the third may be stale.
+     * Only one disk was lost, so a recovery that would drop any entry must fail the run.
+     */
     private boolean isLossDuringFirstBoot(Site site, PlacementOrder order) {
         List<Replica> replicas = cluster.listReplicas(new GroupId(site, order.partition()));
-        return replicas.stream().anyMatch(replica -> replica.node().getLastDataLossNanos() > 0)
-                && replicas.stream()
-                        .anyMatch(replica -> isBlockedBy(replica, BlockedCause.MAJORITY_LOST)
-                                && !replica.node().hasJoinedGroup(order.partition()));
+        Membership initialMembership = cluster.getInitialMemberships().get(order.partition());
+        List<Replica> unjoinedVoters = replicas.stream()
+                .filter(replica -> isBlockedBy(replica, BlockedCause.MAJORITY_LOST)
+                        && initialMembership.isVoter(replica.node().getId().number())
+                        && !replica.node().hasJoinedGroup(order.partition()))
+                .toList();
+        boolean hasOtherLostDisk = replicas.stream()
+                .anyMatch(replica -> replica.node().getLastDataLossNanos() > 0
+                        && unjoinedVoters.stream().anyMatch(voter -> voter.node() != replica.node()));
+        if (!hasOtherLostDisk
+                || !coversIndexes(order, replicas, status -> Math.max(status.appliedIndex(), status.lastIndex()))) {
+            return false;
+        }
+        cluster.getScheduler().addCoverage("known_issue.disk_lost_during_first_boot", 1);
+        return true;
+    }
+
+    /** Returns whether the log of the order's node reaches the index that {@code indexReader} gives for each replica. */
+    private static boolean coversIndexes(
+            PlacementOrder order, List<Replica> replicas, ToLongFunction<GroupStatus> indexReader) {
+        long maxIndex = replicas.stream()
+                .map(Replica::getRaftStatus)
+                .mapToLong(indexReader)
+                .max()
+                .orElseThrow();
+        return replicas.stream()
+                .anyMatch(replica -> replica.node().getId().number() == order.node()
+                        && replica.getRaftStatus().lastIndex() >= maxIndex);
     }
 
     private void forceRecovery(Site site, PlacementOrder order) {
@@ -103,13 +125,6 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                                         leader.group().partition(), shard -> shard.submitRequest(request, callback)));
     }
 
-    /** Any other loss beside an intact copy must end by a repair, and otherwise fails the run. */
-    private boolean isMetadataLostAtSite(GroupId group, Key key) {
-        return cluster.listReplicas(group).stream()
-                .map(replica -> replica.partition().getRecords().readMetadataCopy(ScanOrder.getPosition(key)))
-                .noneMatch(copy -> copy.metadataByKey().containsKey(key));
-    }
-
     private static boolean isBlockedBy(Replica replica, BlockedCause cause) {
         return replica.getRaftStatus().blockedCause() == cause;
     }
@@ -127,7 +142,8 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                     && lost.partition() == leader.group().partition()
                     && lost.silentNodes().isEmpty()) {
                 cluster.getScheduler().addCoverage("recovery.accepted_losses", 1);
-                boolean isMetadataLost = isMetadataLostAtSite(leader.group(), key);
+                // Any other loss beside an intact copy must end by a repair, and otherwise fails the run.
+                boolean isMetadataLost = cluster.isMetadataLost(leader.group(), key);
                 leader.process()
                         .deliverInput(
                                 lost.partition(),

@@ -25,11 +25,6 @@ public enum Profile {
         };
     }
 
-    /** Returns about how much more data a run stores than the largest run without large bodies. */
-    public int getDataScale() {
-        return this == LARGE_BODIES ? 16 : 1;
-    }
-
     public int getCpuSlowdownFactor() {
         return cpuSlowdownFactor;
     }
