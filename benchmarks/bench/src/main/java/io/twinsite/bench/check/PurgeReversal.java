@@ -73,11 +73,13 @@ final class PurgeReversal {
         return restored;
     }
 
+    /** An observation of a tombstone precedes its purge, so its vector shows which writes had not arrived. */
     private Version findNewestPossibleTombstone(Operation observation) {
+        Version observed = observation.getVersion();
         return deletes.stream()
                 .filter(delete -> delete.startNanos() <= observation.endNanos())
-                .map(delete -> delete.isSuccessful() ? delete.getVersion() : observation.getVersion())
-                .filter(version -> !version.isNewerThan(observation.getVersion()))
+                .filter(delete -> !delete.isSuccessful() || observed.isNewerThan(delete.getVersion()))
+                .map(delete -> delete.isSuccessful() ? delete.getVersion() : observed)
                 .max(Version::compareTo)
                 .orElse(Version.NONE);
     }

@@ -268,6 +268,22 @@ class HistoryCheckerTest {
                 .containsKey(ViolationKind.DROPPED_WRITE.getLabel());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsDroppedWriteThatIsOlderThanDeleteIfPurgesAreAllowed(boolean isPurged) {
+        allowsPurges = true;
+        model.upsertDocument(EAST, 5);
+        model.upsertDocument(WEST, 7);
+        model.dropWrite(EAST);
+        model.writeDocument(EAST, OperationType.DELETE, 10, Outcome.SUCCEEDED);
+        if (isPurged) {
+            model.purgeTombstones();
+        }
+        model.upsertDocument(EAST, 20);
+
+        assertViolations(ViolationKind.MISSING_CONFLICT_RECORD);
+    }
+
     @Test
     void acceptsCorrectHistoriesWithDeletesIfPurgesAreAllowed() {
         allowsPurges = true;
@@ -316,7 +332,7 @@ class HistoryCheckerTest {
     }
 
     /** Generates the history of one key for each seed. */
-    private static List<Operation> generateHistories(double timeoutProbability) {
+    private List<Operation> generateHistories(double timeoutProbability) {
         var operations = new ArrayList<Operation>();
         for (int seed = 0; seed < 2_000; seed++) {
             var random = new SplittableRandom(seed);
@@ -324,6 +340,11 @@ class HistoryCheckerTest {
             for (int step = 0; step < 60; step++) {
                 takeRandomStep(
                         history, random, 1 + step + random.nextInt(10), random.nextDouble() < timeoutProbability);
+                if (allowsPurges && seed % 2 == 0 && random.nextInt(8) == 0) {
+                    history.purgeTombstones();
+                    // The model would otherwise let a conditional write replace the absent document.
+                    Stream.of(Site.values()).forEach(site -> history.upsertDocument(site, random.nextInt(70)));
+                }
             }
             history.convergeSites();
             operations.addAll(history.operations);

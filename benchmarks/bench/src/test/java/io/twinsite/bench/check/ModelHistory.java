@@ -31,6 +31,7 @@ final class ModelHistory {
     private final int keyIndex;
     private long nowNanos;
     private long lastBodyId;
+    private long purgeFloor;
 
     ModelHistory(int keyIndex) {
         this.keyIndex = keyIndex;
@@ -44,7 +45,7 @@ final class ModelHistory {
     Operation writeDocument(Site site, OperationType type, long clock, Outcome outcome) {
         SiteState state = sites.get(site);
         Version replaced = state.version;
-        var version = new Version(Math.max(clock, replaced.timestamp() + 1), site);
+        var version = new Version(Math.max(clock, Math.max(purgeFloor, replaced.timestamp()) + 1), site);
         storeVersion(state, version, type == OperationType.DELETE ? Operation.NO_BODY : ++lastBodyId);
         Operation write =
                 createOperation(site, type, Outcome.SUCCEEDED, state.vector, state.cas, state.bodyId, replaced);
@@ -115,14 +116,17 @@ final class ModelHistory {
         return write != null;
     }
 
-    /** Drains replication, and removes the resulting tombstone with its vector at both sites. */
+    /** Drains replication. If a tombstone results, removes it with its vector at both sites. */
     void purgeTombstones() {
         sites.forEach((site, state) -> {
             while (deliverWrite(site)) {
                 nowNanos++;
             }
-            state.version = Version.NONE;
-            state.vector = VersionVector.EMPTY;
+            if (state.bodyId == Operation.NO_BODY) {
+                purgeFloor = Math.max(purgeFloor, state.version.timestamp());
+                state.version = Version.NONE;
+                state.vector = VersionVector.EMPTY;
+            }
         });
     }
 
