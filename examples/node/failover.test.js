@@ -32,6 +32,7 @@ test("answers the calls that start between a crash and the failover", async (con
       Array.from({ length: KEY_COUNT }, (_, index) => collection.exists(`key-${index}`, { timeout: TIMEOUT_MILLIS })),
     );
 
+  const errorNames = new Set();
   for (let crashIndex = 0; crashIndex < CRASH_COUNT; crashIndex++) {
     await readKeys();
     // The pause delays the failover until the calls have started.
@@ -43,7 +44,9 @@ test("answers the calls that start between a crash and the failover", async (con
     const errors = (await results).flatMap((result) => (result.status === "rejected" ? [result.reason.name] : []));
     const timeouts = errors.filter((name) => name.endsWith("TimeoutError"));
     assert.equal(timeouts.length, 0, `failed calls after the failover: ${timeouts[0]}, crash_index=${crashIndex}`);
+    errors.forEach((name) => errorNames.add(name));
     await runTwinsite("node", "start", "east-2");
     await setTimeout(5000);
   }
+  assert.deepEqual([...errorNames], []);
 });

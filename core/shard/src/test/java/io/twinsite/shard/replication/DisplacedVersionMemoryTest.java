@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.replicator.api.ReplicatorSettings;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 
 class DisplacedVersionMemoryTest {
     private static final int DOCUMENT_COUNT = 24;
+    private static final int BODY_BYTES = 2 << 20;
 
     @Test
     void boundsCopiesOfLargeVersionsThatSmallWritesOfRestoredSiteDisplace() {
@@ -15,31 +17,29 @@ class DisplacedVersionMemoryTest {
         pair.east.writeDocument("retained", "old");
         pair.waitUntilConverged();
         var backup = pair.east.createBackup();
-        writeDocuments(pair.east, "x".repeat(2 << 20));
-        // The stream waits for a flush, like the scans below.
-        pair.advanceTime(Duration.ofSeconds(5));
-        pair.west.createBackup();
-        pair.waitUntilConverged();
+        writeDocuments(pair.east, "x".repeat(BODY_BYTES));
+        runUntilConverged(pair);
         pair.setLinkStalled(true);
         pair.east.restoreBackup(backup);
         writeDocuments(pair.east, "new");
         pair.advanceTime(Duration.ofSeconds(1));
 
-        pair.setLinkStalled(false);
-        for (int turn = 0; turn < 500; turn++) {
-            pair.advanceTime(Duration.ofMillis(20));
-            assertThat(pair.west.getPartition().getInboundStream().getPendingBytes())
-                    .isLessThan(16 << 20);
-        }
+        long maxPendingBytes = runUntilConverged(pair);
 
-        // The scans wait for a flush, which these hosts make only for a backup.
-        for (int flushCount = 0; flushCount < 4; flushCount++) {
-            pair.east.createBackup();
-            pair.west.createBackup();
-            pair.advanceTime(Duration.ofSeconds(2));
-        }
-        pair.waitUntilConverged();
+        assertThat(maxPendingBytes).isBetween((long) BODY_BYTES, (16L << 20) - 1);
         assertThat(pair.east.getStatus().conflictCount()).isEqualTo(DOCUMENT_COUNT);
+    }
+
+    /** Flushes both engines after each turn, as a node's flush thread would. Returns west's most uncommitted bytes. */
+    private static long runUntilConverged(PartitionPair pair) {
+        var maxPendingBytes = new LongAccumulator(Math::max, 0);
+        pair.waitUntilConverged(() -> {
+            maxPendingBytes.accumulate(
+                    pair.west.getPartition().getInboundStream().getPendingBytes());
+            pair.east.flushEngine();
+            pair.west.flushEngine();
+        });
+        return maxPendingBytes.get();
     }
 
     private static void writeDocuments(PartitionHost host, String body) {

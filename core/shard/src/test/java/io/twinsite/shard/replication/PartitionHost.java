@@ -274,8 +274,12 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         context.flush();
     }
 
-    Backup createBackup() {
+    void flushEngine() {
         engine.flushShards();
+    }
+
+    Backup createBackup() {
+        flushEngine();
         return new Backup(engine.copyDurableState(), List.copyOf(survivingWrites));
     }
 

@@ -53,6 +53,11 @@ final class PartitionPair {
 
     /** Heals the link, waits until nothing is queued, streaming or merging, and checks that the sites are identical. */
     void waitUntilConverged() {
+        waitUntilConverged(() -> {});
+    }
+
+    /** Also runs {@code turnListener} after each turn. */
+    void waitUntilConverged(Runnable turnListener) {
         setLinkStalled(false);
         long deadlineNanos = nowNanos + Duration.ofSeconds(60).toNanos();
         for (int idleTurnCount = 0;
@@ -62,6 +67,7 @@ final class PartitionPair {
                     .as(() -> east.getStatus() + " " + west.getStatus())
                     .isLessThan(deadlineNanos);
             advanceTime(TURN);
+            turnListener.run();
         }
         assertThat(east.readDocuments().entrySet())
                 .containsExactlyElementsOf(west.readDocuments().entrySet());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -83,7 +84,22 @@ class RepeatedRecoveryTest {
         assertThat(pair.east.readDocuments()).isEmpty();
     }
 
-    /** West cannot tell that the copy precedes the state from which it was rebuilt, so the version gets a record. */
+    /** West cannot tell that the copy precedes the state from which it was rebuilt. */
+    @Test
+    @ExpectedFailure(messagePattern = "RECOVERY first")
+    void recordsNoPurgedDocumentIfBackupPredatesWipeOfOtherSite() {
+        writeDocument(pair.east, "first");
+        var backup = pair.east.createBackup();
+        pair.west.wipeDisks();
+        pair.waitUntilConverged();
+        deleteAndPurgeDocument();
+
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsNoAppliedWriteAsLostIfBackupPredatesWipeOfOtherSite(boolean isWrittenAtRestoredSite) {
