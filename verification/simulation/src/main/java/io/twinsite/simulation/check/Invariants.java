@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Passes every observation to all the checkers. */
 public final class Invariants implements Invariant {
     private final CommitHistory history;
-    private final RaftSafety raftSafety = new RaftSafety();
+    private final RaftSafety raftSafety;
     private final Routing routing;
     private final RecoveryRecords recoveryRecords;
     private final RecoveredBranches branches;
@@ -23,6 +23,7 @@ public final class Invariants implements Invariant {
     public Invariants(SimulatedCluster cluster) {
         this.cluster = cluster;
         history = new CommitHistory(cluster);
+        raftSafety = new RaftSafety(history);
         routing = new Routing(cluster, history);
         recoveryRecords = new RecoveryRecords(cluster, history);
         branches = new RecoveredBranches(cluster, history);
