@@ -15,5 +15,5 @@ make a merge take the document for a purged one.
 
 **Test.** `FutureVersionTest.ordersWritesToNewKeyByTimeAbovePurgeFloorInFuture`.
 
-**Simulator.** Seed 21002456 fails on those 32 s. Both sites were 50 days ahead at their first boot and purged a tombstone, and a
-new key was dated 27 s above it. `ClockCorrection` allows the initial offset, but not this addition.
+**Simulator.** In seed 21002456, both sites were 50 days ahead at their first boot and purged a tombstone, and a new key was
+dated 27 s above it. `ClockCorrection` counts such a write as `known_issue.future_purge_floor`, and fails any other early date.

@@ -6,7 +6,7 @@
 |---|---|---|
 | d1060d3d raised the slow sync from 20 to 200 ms, with the product's margin | Corrected the model: healthy disks measured up to 44 ms, and one at 100 IOPS 389 ms or more. It left 20 ms untested | `NodeHealthTest` requires that 20 and 44 ms move nothing |
 | 4adf16b3 waits with a second disk fault until the first is repaired | Correct for the ordinary runs, which check the promise of one disk. Two empty disks are a disaster with its own checks | An old disk beside a second lost one is still only in `ForkedGroupTest` |
-| No faults during the first boot | Hid a block | One seed in seven starts its faults at the first boot. Two documented limits are exempt: a disk lost while another voter has never joined, and clocks that are ahead at both sites before a partition's first leader |
+| No faults during the first boot | Hid a block | One seed in seven starts its faults at the first boot. Two known issues are exempt; see the second review |
 | 7aed1e05 keeps the default replacement delay in degradation trials | Correct: the trial forbade a move that its own setting demanded | Unchanged |
 | 6f82f42c ends phases by time | Correct: the 15 s of faults had lasted 60 s only because steps overran | Unchanged |
 | e571759c accepts a successor's recovery record | Correct: the successor must have seen the write | Unchanged |
@@ -20,9 +20,35 @@
 | `PeerChannelTest` pauses all loops of the replaced process | Correct: a process that still answers calls must not be replaced. Nothing checked its return | It resumes, and must stay out |
 | `RandomSimulation` repeats an announcement after a salvage | Correct: the placement controller repeats it too, and the time limit is the same | Unchanged |
 | `LockTest` expects "not found" and no record for an import behind a holder's delete | Correct: rule 6 forbids a record of an import | Unchanged |
-| `DisplacedVersionMemoryTest` flushes before it waits for convergence | Correct: its hosts have no flush thread. The bound is checked before that | Unchanged |
 | The coverage count of salvaged writes included records | Wrong count | They are counted apart |
-| Large bodies with snapshots at 256 KiB/s failed the 60 s (seed 312349) | Wrong test: 43 MB take 168 s at that rate, which is no user's setting | Those runs draw 4 MiB/s instead. The deadline is unchanged |
+
+## Second review
+
+Another developer, who also wrote none of them, judged the later changes against ac4ae455 and f0a083dd.
+
+| Looser change | What it hid | Now |
+|---|---|---|
+| Runs with large bodies drew snapshots at 4 MiB/s | Every slow snapshot of a large partition | 256 KiB/s again. Seed 312349 fails, because 43 MB take 168 s at that rate; it passes with a longer deadline. Servers use 32 MiB/s |
+| `ClockCorrection` added the first boot's clock offset to the limit of every new key | Any early date in any partition | The date must be within 32 s above a tombstone of that partition, and both of its groups must have started ahead |
+| `DamageOperator` forced a recovery beside any replica that had never joined | A recovery that drops entries, and a block during a move | Only beside an initial voter, and only if no replica has a longer log |
+| `LockDeadline` dropped the timeouts of a document that the leader called lost | A false loss, and the time already spent | The timeout pauses, and only while no replica can read the metadata |
+| `RaftSafety` compared replicas only within one history and epoch | A second history without a disaster | It also compares all replicas of a group that had no disaster |
+| `DisplacedVersionMemoryTest` added flushes after the turns that it checked | Memory use after the first flush | It checks every turn until convergence. Without the product's bound it measures 44 MB |
+| `RepeatedRecoveryTest` required the needless record that it had rejected | An open bug | The expected failure is back |
+| `bench` filled the vectors of deletes after any purge | The missing record of an older write | [Fixed](bench-misread-purges.md), apart from what a purge erases |
+| The Node.js failover test ignored errors other than timeouts | Other failed calls | Any error fails it. Its ten crashes are stricter than one |
+
+| As strict | Reason |
+|---|---|
+| `Linearizability` | More kinds of answer may precede the apply, but they must be durable on a quorum and match a state up to their commit index |
+| `CommitHistory`, `Disasters` | A disaster covers only its partitions, and two stopped nodes are none until a recovery is forced |
+| `Warehouse`, `LockDeadlineCheckTest` | Every delay above 10 s still fails the run, as late or as unconfirmed |
+| `seeded-bugs/run.sh` | A catch must pass without the bug |
+| `AlertRulesTest`, `OpenApiTest`, `SegmentBackendTest` | Fixtures moved and tests were added; no assertion changed |
+| `RecordRepairTest` | Two tests delete a document whose loss is now refused, and keep their convergence checks. One deletes the change ring, which a restart used to do |
+| `BodyTransformTest` | Two tests require a record and a result where they accepted a refusal, and the work limit fell |
+| `TiesScenario` | The longer wait is setup, and the count of ties that it requires is the same |
+| `SmallVolumes` | The retry repeats the harness's `mount` with a new measurement, and no request |
 
 ## Seeded bugs
 

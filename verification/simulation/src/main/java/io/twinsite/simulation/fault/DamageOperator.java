@@ -66,7 +66,7 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
         List<Replica> replicas = cluster.listReplicas(new GroupId(site, order.partition()));
         Membership initialMembership = cluster.getInitialMemberships().get(order.partition());
         List<Replica> unjoinedVoters = replicas.stream()
-                .filter(replica -> isBlockedBy(replica, BlockedCause.MAJORITY_LOST)
+                .filter(replica -> replica.getRaftStatus().isRecovering()
                         && initialMembership.isVoter(replica.node().getId().number())
                         && !replica.node().hasJoinedGroup(order.partition()))
                 .toList();
@@ -74,6 +74,7 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                 .anyMatch(replica -> replica.node().getLastDataLossNanos() > 0
                         && unjoinedVoters.stream().anyMatch(voter -> voter.node() != replica.node()));
         if (!hasOtherLostDisk
+                || replicas.stream().noneMatch(replica -> isBlockedBy(replica, BlockedCause.MAJORITY_LOST))
                 || !coversIndexes(order, replicas, status -> Math.max(status.appliedIndex(), status.lastIndex()))) {
             return false;
         }
