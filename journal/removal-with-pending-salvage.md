@@ -3,5 +3,6 @@
 - **Found by** an independent reading of the operator's tools, and then shown on real processes.
 - **Symptom.** `remove-node` completed while the node held salvage files that waited for the link. Their writes never returned.
 - **Cause.** The coordinator counted only replicas, and a removed node exits.
-- **Fix.** It asks a connected node for pending files before it completes the removal. Only the coordinator's log says why it waits.
+- **Fix.** It asks the node for pending files before it completes the removal. Only the nodes' logs say why it waits.
+- **Two gaps,** found by independent tests of that fix. A restart of the leaving node completed the removal, and before cluster version 3 nobody asked. Now every node of the site asks, at every version, and a node that had files gets 5 minutes to reconnect. A dead node must stay removable, so a removal can still complete without it. If it returns with files, it makes itself `leaving` again instead of exiting.
 - **Test.** `PendingSalvageIT`.

@@ -10,6 +10,9 @@ The greeting now carries a random process ID. `PeerProcesses` admits one process
 the configured address, and never readmits a replaced one. A node that moves to another address without closing its
 connections waits for their 12 s timeout.
 
+A further independent test found that the other site still accepted both processes, which closed each other's connections and
+stalled the node's streams. It now admits one too. It does readmit a replaced process, because no vote depends on that.
+
 Each node decides alone, so two nodes that reach different processes could still admit different ones. From cluster version 3,
 an admission barrier therefore names the admitted process. Replicas store those names (`AdmittedProcesses`), and send them
 ahead of vote requests, reports and snapshot offers. A process that learns of a successor recovers again, as after a boot. That

@@ -103,7 +103,14 @@ final class ClusterCommand {
     void removeNode(@Mixin NodeCommand.Target target) {
         try (ApiClient client = clusterOptions.connectToSite(target.getName().site())) {
             requestState(client, ApiPaths.NODE_REMOVE, target.getName());
-            waitForNode(client, target, (_, node) -> node.state() == MemberState.REMOVED);
+            MemberState state = waitForNode(client, target, (_, node) -> node.state() != MemberState.LEAVING)
+                    .findNode(target.getName().toString())
+                    .orElseThrow()
+                    .state();
+            if (state != MemberState.REMOVED) {
+                throw new ToolException(
+                        "the node is no longer leaving: name=%s, state=%s".formatted(target.getName(), state));
+            }
         }
         findLocalCluster().ifPresent(cluster -> cluster.disableNode(target.getName()));
     }
@@ -116,9 +123,21 @@ final class ClusterCommand {
             @Mixin NodeCommand.Target target,
             @Option(names = "--undo", description = "Let the node lead again.") boolean isUndo) {
         try (ApiClient client = clusterOptions.connectToSite(target.getName().site())) {
+            // The request that ends a drain also ends a removal.
+            if (isUndo && isLeavingOrRemoved(client, target.getName())) {
+                throw new ToolException(
+                        "the node is leaving or removed; `cluster add-node` admits it again: name=" + target.getName());
+            }
             requestState(client, isUndo ? ApiPaths.NODE_ACTIVATE : ApiPaths.NODE_DRAIN, target.getName());
             waitForNode(client, target, (_, node) -> isUndo || node.leaderCount() == 0);
         }
+    }
+
+    private static boolean isLeavingOrRemoved(ApiClient client, NodeName name) {
+        return Placements.readPlacement(client)
+                .findNode(name.toString())
+                .filter(node -> node.state() == MemberState.LEAVING || node.state() == MemberState.REMOVED)
+                .isPresent();
     }
 
     @Command(

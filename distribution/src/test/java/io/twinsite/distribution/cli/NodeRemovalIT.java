@@ -41,6 +41,10 @@ class NodeRemovalIT {
         assertThat(queuedWrites).map(CompletableFuture::join).containsOnly(200);
         Conditions.waitUntilAsserted(() ->
                 assertThat(CLUSTER.getLocalCluster().listRunningProcessNames()).doesNotContain(removedNode));
+        assertThat(CLUSTER.runTwinsite("cluster", "drain", removedNode, "--undo")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("leaving or removed");
     }
 
     private static CompletableFuture<Integer> queueWrite(String node, String key) {

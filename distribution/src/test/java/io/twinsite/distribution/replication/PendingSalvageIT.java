@@ -52,6 +52,20 @@ class PendingSalvageIT {
         }
         assertThat(readState()).as("state of a node with pending salvage files").isEqualTo(MemberState.LEAVING);
 
+        CLUSTER.getNode("west-1").kill();
+        CLUSTER.startNodes("west-1");
+        assertThat(readState()).as("state after the node's restart").isEqualTo(MemberState.LEAVING);
+
+        // The restarted nodes know of no salvage files.
+        CLUSTER.getNode("west-1").kill();
+        for (String name : List.of("west-2", "west-3", "west-4")) {
+            CLUSTER.getNode(name).kill();
+        }
+        CLUSTER.startNodes("west-2", "west-3", "west-4");
+        Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.REMOVED));
+        CLUSTER.startNodes("west-1");
+        Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.LEAVING));
+
         CLUSTER.getLink().healLink();
         Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.REMOVED));
         CLUSTER.waitForDocument("east", "unshipped", "1");

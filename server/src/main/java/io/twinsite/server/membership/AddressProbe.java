@@ -2,6 +2,7 @@ package io.twinsite.server.membership;
 
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.ClusterMembers;
@@ -10,22 +11,49 @@ import io.twinsite.shard.peer.NodeId;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 
 /** Finds out whether a node has moved. Its new addresses may be configured long before it restarts with them. */
 final class AddressProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    record StagedMove(Member staged, Member current) {}
+
     private final NodeServices services;
     private final Procedure<NodeId, Member> selfDescription;
+    private final Procedure<StagedMove, Boolean> moveAnnouncement;
 
-    AddressProbe(NodeServices services) {
+    AddressProbe(NodeServices services, MemberRegistry registry) {
         this.services = services;
+        moveAnnouncement =
+                new Procedure<>(services, "membership.announce_move", StagedMove.class, Boolean.class, move -> {
+                    registry.adoptCurrentAddresses(move.staged(), move.current());
+                    return true;
+                });
         selfDescription = new Procedure<>(
                 services,
                 "membership.describe_self",
                 NodeId.class,
                 Member.class,
                 _ -> services.config().getSelf());
+    }
+
+    /** Tells the peers that this node does not use {@code staged} yet. One that started with the new file dials those addresses. */
+    void announceIfStaged(Member staged) {
+        Member current = services.config().getSelf();
+        if (current.withAddressesOf(staged).equals(current)) {
+            return;
+        }
+        List<NodeId> peers = services.members().getNodeIds().stream()
+                .filter(node -> !node.equals(services.self()) && services.rpc().isConnected(node))
+                .toList();
+        var _ = Blocking.mapConcurrently(peers, peer -> {
+            try {
+                return moveAnnouncement.callNode(peer, new StagedMove(staged, current), TIMEOUT);
+            } catch (RpcException _) {
+                return false;
+            }
+        });
     }
 
     boolean usesAddresses(Member member) {

@@ -86,6 +86,14 @@ final class MemberRegistry {
         }
     }
 
+    /** Dials a node at its {@code current} addresses if this node expects it at those that it has only {@code staged}. */
+    void adoptCurrentAddresses(Member staged, Member current) {
+        MemberTable.Entry entry = getEntries().get(ClusterMembers.toNodeId(staged.name()));
+        if (entry != null && entry.member().withAddressesOf(staged).equals(entry.member())) {
+            reloadedMembers.put(staged.name(), current);
+        }
+    }
+
     /**
      * Returns the configured nodes that this one must dial although it knows nothing about them, because every initial node
      * may have been removed. A table with an operator's decision comes from the cluster, and names the members.
@@ -115,6 +123,15 @@ final class MemberRegistry {
     synchronized void setState(int nodeNumber, MemberState state, long wallMillis) {
         MemberTable.Entry entry = requireNonNull(getSiteEntries().get(nodeNumber));
         mergeEntries(List.of(new MemberTable.Entry(entry.member(), state, Math.max(entry.version() + 1, wallMillis))));
+    }
+
+    /** Makes this node leave again if it has been removed, so that its peers connect to it. */
+    synchronized void reopenOwnRemoval() {
+        MemberTable.Entry entry =
+                requireNonNull(getSiteEntries().get(config.name().number()));
+        if (entry.state() == MemberState.REMOVED) {
+            mergeEntries(List.of(new MemberTable.Entry(entry.member(), MemberState.LEAVING, entry.version() + 1)));
+        }
     }
 
     synchronized void mergeEntries(List<MemberTable.Entry> entries) {

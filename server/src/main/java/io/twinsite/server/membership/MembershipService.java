@@ -64,7 +64,7 @@ public final class MembershipService {
         drain = new LeadershipDrain(services.shards(), services.leaders());
         exitPoll = NodePoll.register(
                 services, "membership.is_exiting", Boolean.class, EXIT_POLL_TIMEOUT, drain::isExiting);
-        addressProbe = new AddressProbe(services);
+        addressProbe = new AddressProbe(services, registry);
         holderReports = new HolderReportCollector(services, registry, exchange, control, initialMemberships);
     }
 
@@ -105,16 +105,20 @@ public final class MembershipService {
             }
             exchange.startExchanges();
             if (exitDeadline != null && exitDeadline.hasExpired()) {
-                LOG.warn("stopping, because this node was removed; `twinsite cluster add-node` admits it again");
-                onRemoved.run();
+                // A removal completes without a node that is down, whose files may hold the only copy of a write.
+                if (placement.hasPendingSalvage()) {
+                    LOG.warn("this node was removed, and rejoins until its salvage files are reinserted");
+                    registry.reopenOwnRemoval();
+                } else {
+                    LOG.warn("stopping, because this node was removed; `twinsite cluster add-node` admits it again");
+                    onRemoved.run();
+                }
             }
         });
         startLoop(
                 "addresses",
                 RELOAD_INTERVAL,
-                new ConfigReload(
-                        "addresses",
-                        () -> registry.reloadAddresses(NodeConfig.read(configFile), addressProbe::usesAddresses)));
+                new ConfigReload("addresses", () -> reloadAddresses(NodeConfig.read(configFile))));
         holderReports.attachToShards();
         startLoop("holder-reports", holderReports::collectIfRequested);
         startLoop(
@@ -139,6 +143,11 @@ public final class MembershipService {
                     }
                 });
         return nodes;
+    }
+
+    private void reloadAddresses(NodeConfig fileConfig) {
+        registry.reloadAddresses(fileConfig, addressProbe::usesAddresses);
+        addressProbe.announceIfStaged(fileConfig.getSelf());
     }
 
     private void applyTable() {

@@ -1,7 +1,7 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.http.MemberState;
+import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
@@ -10,8 +10,10 @@ import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.PlacementCoordinator.Plan;
 import io.twinsite.shard.placement.PlacementCoordinator.SiteMember;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -25,13 +27,18 @@ import org.slf4j.LoggerFactory;
 final class PlacementService {
     private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
     private static final Duration SALVAGE_QUERY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofMinutes(5);
 
     private final NodeServices services;
     private final MemberRegistry registry;
     private final ReplicaControl control;
     private final PlacementCoordinator coordinator;
     private final Procedure<NodeId, Boolean> salvageQuery;
-    private final Set<Integer> loggedSalvageNodes = new HashSet<>();
+    private final Set<Integer> removedNodes = new HashSet<>();
+
+    /** Until when the removal of each node with pending salvage files waits for it to reconnect. */
+    private final Map<Integer, Deadline> salvageDeadlines = new HashMap<>();
+
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
 
@@ -40,11 +47,7 @@ final class PlacementService {
         this.registry = registry;
         this.control = control;
         this.salvageQuery = new Procedure<>(
-                services,
-                "membership.has_pending_salvage",
-                NodeId.class,
-                Boolean.class,
-                _ -> !services.storage().getSalvage().listPendingFiles().isEmpty());
+                services, "membership.has_pending_salvage", NodeId.class, Boolean.class, _ -> hasPendingSalvage());
         this.coordinator = new PlacementCoordinator(
                 services.self().number(),
                 services.config().getReplicaLayout(),
@@ -57,7 +60,12 @@ final class PlacementService {
         return coordinator;
     }
 
+    boolean hasPendingSalvage() {
+        return !services.storage().getSalvage().listPendingFiles().isEmpty();
+    }
+
     void executePlanIfDue() {
+        updateSalvageDeadlines();
         SortedSet<Integer> connectedNodes = services
                 .members()
                 .getNodeIds(services.self().site())
@@ -79,6 +87,25 @@ final class PlacementService {
         completeRemovals();
     }
 
+    /** Runs on every node, because the coordinator can change while a leaving node restarts. */
+    private void updateSalvageDeadlines() {
+        registry.getSiteEntries().forEach((node, entry) -> {
+            if (entry.state() == MemberState.REMOVED) {
+                removedNodes.add(node);
+            } else if (removedNodes.remove(node) && entry.state() == MemberState.LEAVING) {
+                // Only a node with pending files reopens its removal, and it is not connected yet.
+                renewSalvageDeadline(node);
+            } else if (entry.state() == MemberState.LEAVING) {
+                querySalvage(node);
+            }
+        });
+    }
+
+    /** Returns whether the node had no deadline. */
+    private boolean renewSalvageDeadline(int node) {
+        return salvageDeadlines.put(node, Deadline.fromNow(RECONNECT_TIMEOUT)) == null;
+    }
+
     // Peers and SDKs disconnect from a removed node, so its removal waits until it has answered its queued writes.
     private void completeRemovals() {
         var nodesByRetention = evacuatedNodes.stream()
@@ -88,24 +115,32 @@ final class PlacementService {
         evacuatedNodes = nodesByRetention.getOrDefault(true, List.of());
     }
 
-    /** A removed node exits, and its salvage files may hold the only copy of a write. A node that is down cannot be asked. */
-    private boolean mayHavePendingSalvage(int nodeNumber) {
-        var node = new NodeId(services.self().site(), nodeNumber);
-        MemberTable.Entry entry = registry.getSiteEntries().get(nodeNumber);
-        if (entry == null
-                || entry.state() != MemberState.LEAVING
-                || !services.rpc().isConnected(node)
-                || !services.storage().getClusterVersion().isActive(ClusterVersion.V3)) {
+    /** A removed node exits, and its salvage files may hold the only copy of a write. */
+    private boolean mayHavePendingSalvage(int node) {
+        MemberTable.Entry entry = registry.getSiteEntries().get(node);
+        if (entry == null || entry.state() != MemberState.LEAVING) {
             return false;
         }
+        boolean isAnswerMissing = !querySalvage(node);
+        Deadline deadline = salvageDeadlines.get(node);
+        return isAnswerMissing || (deadline != null && !deadline.hasExpired());
+    }
+
+    /** Returns false if the node got the query and has not answered. One that is down, or of release 0.2.0, cannot be asked. */
+    private boolean querySalvage(int nodeNumber) {
+        var node = new NodeId(services.self().site(), nodeNumber);
+        if (!services.rpc().isConnected(node)) {
+            return true;
+        }
         try {
-            boolean hasPendingFiles = salvageQuery.callNode(node, node, SALVAGE_QUERY_TIMEOUT);
-            if (hasPendingFiles && loggedSalvageNodes.add(nodeNumber)) {
+            if (!salvageQuery.callNode(node, node, SALVAGE_QUERY_TIMEOUT)) {
+                salvageDeadlines.remove(nodeNumber);
+            } else if (renewSalvageDeadline(nodeNumber)) {
                 LOG.info("a removal waits until the node's salvage files are reinserted: node={}", node);
             }
-            return hasPendingFiles;
-        } catch (RpcException _) {
             return true;
+        } catch (RpcException exception) {
+            return !exception.wasSent();
         }
     }
 
@@ -115,6 +150,7 @@ final class PlacementService {
             // The smallest possible version lets a concurrent add-node win.
             registry.mergeEntries(
                     List.of(new MemberTable.Entry(entry.member(), MemberState.REMOVED, entry.version() + 1)));
+            removedNodes.add(node);
         }
     }
 

@@ -135,11 +135,11 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    // Only the nodes of one site vote together.
     private void admitProcess(NodeId node) {
         long processId = handshake.getPeerProcessId();
-        if (node.site() == identity.self().site() && processId != PeerProcesses.UNKNOWN_PROCESS_ID) {
-            runAfterClose(identity.processes().admitConnection(node, processId, isDialed, () -> {
+        if (processId != PeerProcesses.UNKNOWN_PROCESS_ID) {
+            boolean isVoter = node.site() == identity.self().site();
+            runAfterClose(identity.processes().admitConnection(node, processId, isDialed, isVoter, () -> {
                 hasFailed = true;
                 close();
             }));

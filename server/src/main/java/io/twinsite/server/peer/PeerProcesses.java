@@ -10,7 +10,8 @@ import java.util.Set;
 
 /**
  * Admits one process at a time under each node name, on all of a node's channels. Raft counts a node as one voter, so
- * two processes that took turns would each vote without the entries that the other has acknowledged. Thread-safe.
+ * two processes that took turns would each vote without the entries that the other has acknowledged. At the other
+ * site, they would close each other's connections. Thread-safe.
  */
 public final class PeerProcesses {
     /** The process ID of a peer of release 0.2.0 or earlier. */
@@ -29,11 +30,13 @@ public final class PeerProcesses {
 
     /**
      * Registers an authenticated connection, and returns the action that must follow its end. A process replaces one that
-     * is still connected only if {@code isDialed}, which shows that it has the node's address.
+     * is still connected only if {@code isDialed}, which shows that it has the node's address. A replaced
+     * process can return unless {@code isVoter}, which holds for the nodes of this site.
      *
      * @throws MalformedDataException if the connection is refused
      */
-    synchronized Runnable admitConnection(NodeId peer, long processId, boolean isDialed, Runnable closer) {
+    synchronized Runnable admitConnection(
+            NodeId peer, long processId, boolean isDialed, boolean isVoter, Runnable closer) {
         if (replacedProcessIds.contains(processId)) {
             throw new MalformedDataException(
                     "another process has since run under the peer's name; stop or restart this one: name=" + peer);
@@ -43,7 +46,9 @@ public final class PeerProcesses {
             if (!isDialed && !previous.connections().isEmpty()) {
                 throw new MalformedDataException("another process is connected under the peer's name: name=" + peer);
             }
-            replacedProcessIds.add(previous.processId());
+            if (isVoter) {
+                replacedProcessIds.add(previous.processId());
+            }
             admittedProcesses.remove(peer);
             previous.connections().forEach(Runnable::run);
         }

@@ -48,6 +48,32 @@ class MemberRegistryTest {
     }
 
     @Test
+    void dialsNodeAtCurrentAddressUntilItUsesConfiguredOne(@TempDir Path directory) {
+        MemberRegistry registry = createRegistry(directory);
+        Member configured = createMember("east-3");
+        var current = new Member(configured.name(), "old-host", 4, 5, 6, configured.rack(), null, true);
+
+        registry.adoptCurrentAddresses(configured, current);
+        assertThat(registry.getSiteEntries().get(3).member()).isEqualTo(current);
+
+        registry.reloadAddresses(
+                createConfig(directory, "test", List.of(configured, createMember("east-6"))), _ -> true);
+        assertThat(registry.getSiteEntries().get(3).member()).isEqualTo(configured);
+    }
+
+    @Test
+    void ignoresMoveToAddressThatIsNotConfigured(@TempDir Path directory) {
+        MemberRegistry registry = createRegistry(directory);
+        Member configured = createMember("east-3");
+        var replaced = new Member(configured.name(), "replaced-host", 4, 5, 6, configured.rack(), null, true);
+        var staged = new Member(configured.name(), "replaced-host", 7, 8, 9, configured.rack(), null, true);
+
+        registry.adoptCurrentAddresses(staged, replaced);
+
+        assertThat(registry.getSiteEntries().get(3).member()).isEqualTo(configured);
+    }
+
+    @Test
     void ignoresConfigurationFileOfAnotherCluster(@TempDir Path directory) {
         MemberRegistry registry = createRegistry(directory);
         NodeConfig config = createConfig(directory, "other", List.of(createMember("east-6")));

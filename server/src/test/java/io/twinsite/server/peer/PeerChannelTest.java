@@ -12,6 +12,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 final class PeerChannelTest {
@@ -69,10 +71,12 @@ final class PeerChannelTest {
         }
     }
 
-    @Test
-    void refusesSecondProcessUnderNameOfConnectedPeer() throws InterruptedException {
+    @ParameterizedTest
+    @EnumSource(Site.class)
+    void refusesSecondProcessUnderNameOfConnectedPeer(Site site) throws InterruptedException {
+        var higherNode = new NodeId(site, HIGHER_NODE.number());
         var lower = new RecordingShard(LOWER_NODE);
-        var higher = new RecordingShard(HIGHER_NODE);
+        var higher = new RecordingShard(higherNode);
         lower.awaitEvents("connected");
         higher.awaitEvents("connected");
 
@@ -81,7 +85,7 @@ final class PeerChannelTest {
         duplicate.awaitEvents("connected", "disconnected", "connected", "disconnected");
         assertThat(higher.events).isEmpty();
         higher.sendFrame(LOWER_NODE);
-        assertThat(lower.frameConnections.take().getPeer()).isEqualTo(HIGHER_NODE);
+        assertThat(lower.frameConnections.take().getPeer()).isEqualTo(higherNode);
     }
 
     private final class RecordingShard implements PeerListener {

@@ -32,7 +32,18 @@ final class PeerProcessesTest {
         assertThatThrownBy(() -> admitProcess(1, true)).hasMessageContaining("has since run");
     }
 
+    @Test
+    void readmitsProcessOfOtherSiteAtConfiguredAddress() {
+        processes.admitConnection(PEER, 1, true, /* isVoter= */ false, () -> {}).run();
+        processes.admitConnection(PEER, 2, false, /* isVoter= */ false, () -> closedProcessIds.add(2L));
+
+        processes.admitConnection(PEER, 1, true, /* isVoter= */ false, () -> {});
+
+        assertThat(closedProcessIds).containsExactly(2L);
+    }
+
     private Runnable admitProcess(long processId, boolean isDialed) {
-        return processes.admitConnection(PEER, processId, isDialed, () -> closedProcessIds.add(processId));
+        return processes.admitConnection(
+                PEER, processId, isDialed, /* isVoter= */ true, () -> closedProcessIds.add(processId));
     }
 }

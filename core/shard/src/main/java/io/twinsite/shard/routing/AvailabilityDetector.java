@@ -1,6 +1,7 @@
 package io.twinsite.shard.routing;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ final class AvailabilityDetector {
     private final LeaderDirectory directory;
     private final Map<Integer, Long> contactNanosByNode = new TreeMap<>();
     private boolean hasUnpublishedChange;
+    private OptionalLong unpublishedSilenceNanos = OptionalLong.empty();
 
     AvailabilityDetector(LeaderDirectory directory) {
         this.directory = directory;
@@ -33,15 +35,28 @@ final class AvailabilityDetector {
             return;
         }
         for (int nodeNumber : directory.getAvailableNodes()) {
-            if (!contactNanosByNode.containsKey(nodeNumber)) {
-                // Peers fall silent one by one at an isolated node, but by then it has lost its leaderships.
-                hasUnpublishedChange |=
-                        directory.setNodeAvailable(nodeNumber, false) && isLeader && siteNodes.contains(nodeNumber);
+            if (!contactNanosByNode.containsKey(nodeNumber)
+                    && directory.setNodeAvailable(nodeNumber, false)
+                    && isLeader
+                    && siteNodes.contains(nodeNumber)) {
+                unpublishedSilenceNanos = OptionalLong.of(nowNanos);
             }
+        }
+        // Peers fall silent one by one at an isolated node, which may still lead then.
+        if (unpublishedSilenceNanos.isPresent()
+                && 2 * countContactsAfter(unpublishedSilenceNanos.getAsLong()) > siteNodes.size()) {
+            unpublishedSilenceNanos = OptionalLong.empty();
+            hasUnpublishedChange = true;
         }
         if (hasUnpublishedChange) {
             hasUnpublishedChange = false;
             directory.requestEpoch();
         }
+    }
+
+    private long countContactsAfter(long timeNanos) {
+        return contactNanosByNode.values().stream()
+                .filter(contactNanos -> contactNanos > timeNanos)
+                .count();
     }
 }

@@ -209,6 +209,17 @@ final class MapEpochTest implements NodeClock {
     }
 
     @Test
+    void isolatedNodeThatStillLeadsKeepsItsRevision() {
+        clusterVersion.activateVersion(ClusterVersion.V3);
+        MapRevision expectedRevision = startCluster();
+
+        isConnected = (sender, receiver) -> !sender.equals(EAST_1) && !receiver.equals(EAST_1);
+        advanceSeconds(30);
+
+        assertThat(directories.get(EAST_1).getRevision()).isEqualTo(expectedRevision);
+    }
+
+    @Test
     void publishesThatNodeWithoutPartitionsIsStopping() {
         clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision oldRevision = startCluster();
