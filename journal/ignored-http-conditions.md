@@ -5,4 +5,7 @@ its read, and overwrite the change with the token. `DELETE` with `If-None-Match:
 
 A lock whose document fails `If-Match` is now released again and answered with 412. Both requests refuse `If-None-Match`.
 
-Test: `DocumentApiIT.lockAndDeleteIgnoreNoCondition`.
+A second independent test showed that other clients saw that short lock. The condition is now also checked by a read before the
+lock, so only a write between the two still causes one.
+
+Tests: `DocumentApiIT.lockAndDeleteIgnoreNoCondition`, `lockWithStaleConditionIsInvisibleToReaders`.

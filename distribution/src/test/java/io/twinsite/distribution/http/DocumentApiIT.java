@@ -116,6 +116,25 @@ class DocumentApiIT {
     }
 
     @Test
+    void lockWithStaleConditionIsInvisibleToReaders() {
+        CLUSTER.putDocument("east", "stale", "body");
+        var lock = ApiRequest.post(ApiPaths.LOCK, "stale").setHeader("If-Match", "\"1\"");
+
+        var attempts = CompletableFuture.runAsync(
+                () -> {
+                    for (int count = 0; count < 100; count++) {
+                        assertProblem(east, lock, ProblemCode.PRECONDITION_FAILED);
+                    }
+                },
+                Thread::startVirtualThread);
+
+        while (!attempts.isDone()) {
+            assertThat(getMetadata("stale").locked()).isFalse();
+        }
+        attempts.join();
+    }
+
+    @Test
     void tombstoneHasMetadataButNoBody() {
         CLUSTER.putDocument("east", "deleted", "body");
 

@@ -99,6 +99,9 @@ final class DocumentRoutes {
         requireNoAbsenceCondition(request);
         Key key = request.parameters().getKey();
         Condition condition = DocumentHeaders.findMatchCondition(request).orElse(Condition.NONE);
+        if (condition.kind() == Condition.Kind.CAS) {
+            requireMatchUnlessLocked(key, condition);
+        }
         var lock = StoreResponses.requireSuccess(
                 documents.executeRequest(new Request.Lock(key, duration.toMillis())), Response.LockGranted.class);
         var failure = LocalWriter.checkCondition(key, condition, lock.document().metadata());
@@ -108,6 +111,19 @@ final class DocumentRoutes {
             throw new ApiException(ProblemCode.PRECONDITION_FAILED, failure.message());
         }
         return ApiResponse.ofJson(new LockResult(Long.toUnsignedString(lock.token())));
+    }
+
+    /** Other clients would see the lock that a stale request takes and releases. */
+    private void requireMatchUnlessLocked(Key key, Condition condition) {
+        if (documents.executeRequest(new Request.Get(key, false)) instanceof Response.Found found
+                && !found.locked()
+                && !found.document().metadata().deleted()) {
+            var failure =
+                    LocalWriter.checkCondition(key, condition, found.document().metadata());
+            if (failure != null) {
+                throw new ApiException(ProblemCode.PRECONDITION_FAILED, failure.message());
+            }
+        }
     }
 
     private static void requireNoAbsenceCondition(ApiRequest request) {

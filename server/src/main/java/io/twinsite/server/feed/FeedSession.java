@@ -45,6 +45,9 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
     /** The partitions for which the last poll had no memory, in the order of their next poll. */
     private final Queue<Integer> postponedPartitions = new ArrayDeque<>();
 
+    /** The partitions whose cursor comes from the client, and has not yet reached a confirmed leader. */
+    private final Set<Integer> unvalidatedPartitions;
+
     private final Map<Integer, ChangeCursor> cursors;
     private final ReadBudget pollBudget;
     private final Reservation pollReservation;
@@ -61,6 +64,8 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
         this.request = request;
         this.partitions = new TreeSet<>(partitions);
         this.cursors = new HashMap<>(request.cursors());
+        this.unvalidatedPartitions = new HashSet<>(cursors.keySet());
+        unvalidatedPartitions.retainAll(partitions);
         if (!request.startsNow()) {
             partitions.forEach(partition -> cursors.putIfAbsent(partition, ChangeCursor.START));
         }
@@ -114,7 +119,8 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
             return pollAllPartitions();
         }
         Collection<Integer> polledPartitions = selectPartitionsToPoll();
-        var results = readPages(polledPartitions, PollMode.FOLLOW);
+        var results = readPages(
+                polledPartitions, unvalidatedPartitions.isEmpty() ? PollMode.FOLLOW : PollMode.VALIDATE_CURSORS);
         if (results.missingPartitions().isEmpty()) {
             if (polledPartitions.size() == partitions.size()) {
                 leaderDeadline = null;
@@ -157,11 +163,16 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
             var sliceResults = feed.readPages(slice, cursors, limit, mode);
             results.addAll(sliceResults.results());
             missingPartitions.addAll(sliceResults.missingPartitions());
+            if (!mode.allowsStaleRead()) {
+                var answeredPartitions = new HashSet<>(slice);
+                sliceResults.missingPartitions().forEach(answeredPartitions::remove);
+                unvalidatedPartitions.removeAll(answeredPartitions);
+            }
             usedBytes += sliceResults.results().stream()
                     .flatMap(result -> result.pages().values().stream())
                     .mapToLong(feed::estimatePageBytes)
                     .sum();
-            boolean hasFailed = !missingPartitions.isEmpty() && !mode.allowsStaleRead();
+            boolean hasFailed = !missingPartitions.isEmpty() && mode.equals(PollMode.LINEARIZABLE);
             if (postponedPartitions.isEmpty()
                     || hasFailed
                     || reservedBytes - usedBytes < Math.max(pageBytes, usedBytes)) {

@@ -10,4 +10,7 @@ record PollMode(Policy policy, boolean allowsStaleRead) {
 
     /** A partition without a leader must not delay the others; the next poll includes it again. */
     static final PollMode FOLLOW = new PollMode(new Policy(Duration.ZERO, Policy.QUERY.callTimeout(), true), true);
+
+    /** Like {@link #FOLLOW}. Only a confirmed leader can tell that a cursor ahead of it is from a forgotten history. */
+    static final PollMode VALIDATE_CURSORS = new PollMode(FOLLOW.policy(), false);
 }

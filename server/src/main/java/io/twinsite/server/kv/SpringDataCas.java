@@ -16,10 +16,7 @@ final class SpringDataCas {
     static final long LOCKED_CAS = Long.MAX_VALUE;
 
     private static final String JAVA_USER_AGENT = "\"a\":\"java/";
-    private static final byte[] TYPE_KEY = "\"_class\":".getBytes(UTF_8);
-
-    /** Spring Data sorts the members by name, so the type key precedes all that start with a lowercase letter. */
-    private static final int MAX_SEARCH_BYTES = 64 << 10;
+    private static final byte[] TYPE_KEY = "\"_class\"".getBytes(UTF_8);
 
     private SpringDataCas() {}
 
@@ -38,7 +35,6 @@ final class SpringDataCas {
     }
 
     private static boolean hasTypeKey(byte[] body) {
-        var prefix = Unpooled.wrappedBuffer(body, 0, Math.min(body.length, MAX_SEARCH_BYTES));
-        return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(TYPE_KEY), prefix) >= 0;
+        return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(TYPE_KEY), Unpooled.wrappedBuffer(body)) >= 0;
     }
 }

@@ -24,6 +24,8 @@ class FeedSessionTest implements Feed<ChangePage> {
     private static final int PAGE_BYTES = 1000;
 
     private final List<Integer> deliveredPartitions = new ArrayList<>();
+    private final List<PollMode> pollModes = new ArrayList<>();
+    private List<Integer> leaderlessPartitions = List.of();
 
     @Test
     void deliversEveryPartitionWhileStalledClientsHoldMostOfTheBudget() {
@@ -41,13 +43,32 @@ class FeedSessionTest implements Feed<ChangePage> {
         assertThat(deliveredPartitions).containsExactlyInAnyOrderElementsOf(partitions);
     }
 
+    @Test
+    void readsFollowedPartitionFromConfirmedLeaderUntilItsCursorIsValidated() {
+        Set<Integer> partitions = Set.of(0, 1);
+        var cursors = Map.of(1, ChangeCursor.ofSequence(7));
+        var request = new FeedRequest(partitions, Set.of(), false, cursors, false, true, Duration.ZERO);
+        leaderlessPartitions = List.of(1);
+
+        try (var session = new FeedSession<>(this, request, partitions, ReadBudget.createHeapShare("tests", 1 << 20))) {
+            session.startPolling();
+            leaderlessPartitions = List.of();
+            session.streamPages(LineStreams.createEmbeddedStream(), () -> pollModes.size() == 3);
+        }
+
+        assertThat(pollModes).map(PollMode::allowsStaleRead).containsExactly(false, false, true);
+    }
+
     @Override
     public SiteResults<FeedReader.Result> readPages(
             Collection<Integer> partitions, Map<Integer, ChangeCursor> cursors, int limit, PollMode mode) {
+        pollModes.add(mode);
         var page = new ChangePage(List.of(), ChangeCursor.ofSequence(1), false);
-        Map<Integer, ChangePage> pages =
-                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> page));
-        return new SiteResults<>(Site.EAST, List.of(new FeedReader.Result(List.copyOf(partitions), pages)), List.of());
+        Map<Integer, ChangePage> pages = partitions.stream()
+                .filter(partition -> !leaderlessPartitions.contains(partition))
+                .collect(Collectors.toMap(partition -> partition, _ -> page));
+        return new SiteResults<>(
+                Site.EAST, List.of(new FeedReader.Result(List.copyOf(pages.keySet()), pages)), leaderlessPartitions);
     }
 
     @Override

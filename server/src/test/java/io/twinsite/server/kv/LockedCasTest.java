@@ -29,6 +29,13 @@ class LockedCasTest {
     }
 
     @Test
+    void findsTypeKeyWhereverAnotherProgramHasPutIt() {
+        String body = "{\"manifest\": \"%s\", \"_class\" : \"Pallet\"}".formatted("x".repeat(100_000));
+
+        assertThat(readLockedCas("java", body)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void reportsSentinelForOtherDocumentsAndClients() {
         assertThat(readLockedCas("java", "")).isEqualTo(KvFrame.LOCKED_CAS);
         assertThat(readLockedCas("java", "{\"dock\":7}")).isEqualTo(KvFrame.LOCKED_CAS);
