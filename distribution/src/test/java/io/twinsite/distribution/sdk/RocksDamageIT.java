@@ -1,23 +1,23 @@
 package io.twinsite.distribution.sdk;
 
+import static io.twinsite.distribution.sdk.RocksFixtures.LOG_PATTERN;
+import static io.twinsite.distribution.sdk.RocksFixtures.createBody;
+import static io.twinsite.distribution.sdk.RocksFixtures.getDataDirectory;
+import static io.twinsite.distribution.sdk.RocksFixtures.listFiles;
+import static io.twinsite.distribution.sdk.RocksFixtures.zeroBytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Key;
-import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.SiteStatus;
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,12 +32,8 @@ class RocksDamageIT {
     private static final List<String> NODES = List.of("east-1", "east-2", "east-3");
     private static final int PARTITION_COUNT = 16;
     private static final int DOCUMENT_COUNT = 900;
-    private static final int RANDOM_BYTES_PER_BODY = 96 << 10;
     private static final int SECTOR_BYTES = 512;
 
-    private static final int CONFLICT_COUNT = 16;
-    private static final int ZEROED_LOG_BYTES = 120 << 10;
-    private static final String LOG_PATTERN = ".*\\.log";
     private static final String BLOB_PATTERN = ".*\\.blob";
 
     @ParameterizedTest
@@ -69,7 +65,7 @@ class RocksDamageIT {
         }
         assertThat(listRepairCounts()).isSubsetOf(0L, 1L);
         for (String node : NODES) {
-            assertThat(getDataDirectory(node).resolve("quarantine")).doesNotExist();
+            assertThat(getDataDirectory(CLUSTER, node).resolve("quarantine")).doesNotExist();
         }
     }
 
@@ -102,45 +98,6 @@ class RocksDamageIT {
         CLUSTER.assertSitesIdentical();
     }
 
-    @Test
-    void keepsConflictRecordsIfLogDamageExceedsParityOnEveryNode() throws IOException {
-        CLUSTER.getLink().cutLink();
-        for (int number = 0; number < CONFLICT_COUNT; number++) {
-            CLUSTER.putDocument("west", "conflict-" + number, createBody(number));
-            CLUSTER.putDocument("east", "conflict-" + number, "winner");
-        }
-        CLUSTER.getLink().healLink();
-        CLUSTER.assertSitesIdentical();
-        Conditions.waitUntilAsserted(() -> assertThat(exportConflicts()).hasSize(CONFLICT_COUNT));
-        List<String> conflicts = exportConflicts();
-        Conditions.waitUntil(
-                "the records are in RocksDB's log",
-                () -> NODES.stream()
-                        .allMatch(node -> listFiles(node, LOG_PATTERN).stream()
-                                .anyMatch(file -> file.length() > 4 * ZEROED_LOG_BYTES)));
-        NODES.forEach(node -> CLUSTER.getNode(node).kill());
-        for (String node : NODES) {
-            File file = Collections.max(listFiles(node, LOG_PATTERN), Comparator.comparingLong(File::length));
-            zeroBytes(file, ZEROED_LOG_BYTES, ZEROED_LOG_BYTES);
-        }
-
-        CLUSTER.startNodes(NODES.toArray(String[]::new));
-
-        for (String node : NODES) {
-            assertThat(getDataDirectory(node).resolve("quarantine")).doesNotExist();
-        }
-        Conditions.waitUntilAsserted(
-                () -> assertThat(exportConflicts()).containsExactlyInAnyOrderElementsOf(conflicts));
-    }
-
-    private static List<String> exportConflicts() {
-        return CLUSTER.runTwinsite("conflicts", "export", "--key-prefix=conflict-")
-                .stdout()
-                .lines()
-                .filter(line -> line.startsWith("{\"conflict\""))
-                .toList();
-    }
-
     /** Writes enough for RocksDB to move the first documents' backlog into blob files. */
     private static void writeDocuments(String prefix) {
         for (int number = 0; number < DOCUMENT_COUNT; number++) {
@@ -149,11 +106,11 @@ class RocksDamageIT {
         Conditions.waitUntil(
                 "the backlog is in table files",
                 () -> NODES.stream()
-                        .allMatch(node -> listFiles(node, BLOB_PATTERN).size() > 1));
+                        .allMatch(node -> listFiles(CLUSTER, node, BLOB_PATTERN).size() > 1));
         Conditions.waitUntil(
                 "the table and blob files have parity",
                 () -> NODES.stream()
-                        .flatMap(node -> listFiles(node, ".*\\.(sst|blob)").stream())
+                        .flatMap(node -> listFiles(CLUSTER, node, ".*\\.(sst|blob)").stream())
                         .allMatch(file -> getParityFile(file).length() > 0));
     }
 
@@ -179,16 +136,10 @@ class RocksDamageIT {
                 .toList();
     }
 
-    private static String createBody(int number) {
-        byte[] bytes = new byte[RANDOM_BYTES_PER_BODY];
-        new SplittableRandom(number).nextBytes(bytes);
-        return Base64.getEncoder().encodeToString(bytes);
-    }
-
     private static void damageBacklogAndParity(String node, String key) throws IOException {
         // A mutation holds its key after the key's length.
         String encodedKey = (char) key.length() + key;
-        for (File file : listFiles(node, BLOB_PATTERN)) {
+        for (File file : listFiles(CLUSTER, node, BLOB_PATTERN)) {
             int position = Files.readString(file.toPath(), ISO_8859_1).indexOf(encodedKey);
             if (position >= 0) {
                 zeroBytes(file, position, SECTOR_BYTES);
@@ -201,28 +152,11 @@ class RocksDamageIT {
 
     private static void zeroSectorOfLargestFile(String node, String namePattern, double positionFraction)
             throws IOException {
-        File file = Collections.max(listFiles(node, namePattern), Comparator.comparingLong(File::length));
+        File file = Collections.max(listFiles(CLUSTER, node, namePattern), Comparator.comparingLong(File::length));
         zeroBytes(file, (long) (file.length() * positionFraction), SECTOR_BYTES);
-    }
-
-    private static void zeroBytes(File path, long position, int byteCount) throws IOException {
-        try (var file = new RandomAccessFile(path, "rw")) {
-            file.seek(position);
-            file.write(new byte[(int) Math.min(byteCount, file.length() - position)]);
-        }
     }
 
     private static File getParityFile(File file) {
         return new File(file.getParent(), "parity/" + file.getName() + ".parity");
-    }
-
-    private static List<File> listFiles(String node, String namePattern) {
-        File directory =
-                getDataDirectory(node).resolve("current/engine/rocksdb").toFile();
-        return List.of(directory.listFiles((_, name) -> name.matches(namePattern)));
-    }
-
-    private static Path getDataDirectory(String node) {
-        return CLUSTER.getLocalCluster().getDataDirectory(NodeName.parse(node));
     }
 }
