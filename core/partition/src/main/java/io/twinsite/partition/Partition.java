@@ -206,10 +206,11 @@ public final class Partition implements StateMachine {
         return state.getContext().getMergeSpace(state.getPartition()) != MergeSpace.AMPLE;
     }
 
-    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers wait for that room. */
+    /** Like {@link io.twinsite.storage.ShardStorage#hasRoomFor}, but false while followers have priority for that room. */
     public boolean hasStorageRoomFor(long pendingBytes, long sizeBytes) {
-        return !state.getContext().hasWaitingFollower()
-                && state.getContext().getStorage().hasRoomFor(pendingBytes, sizeBytes);
+        return state.getContext()
+                .getFollowerPriority()
+                .tryAdmitMessage(state.getContext().getStorage().hasRoomFor(pendingBytes, sizeBytes));
     }
 
     public boolean isLeader() {

@@ -133,8 +133,13 @@ public final class InboundStream {
         return state.getContext().getStorage().isNearPressure();
     }
 
+    /** Call it for a message that waits if the result is true. */
     public boolean isStorageOverloaded() {
-        return state.getContext().getStorage().isUnderPressure();
+        boolean isOverloaded = state.getContext().getStorage().isUnderPressure();
+        if (isOverloaded) {
+            state.getContext().getFollowerPriority().recordStreamWait();
+        }
+        return isOverloaded;
     }
 
     /** Returns whether the disks are full, but have room to log that this side already holds the other site's documents. */

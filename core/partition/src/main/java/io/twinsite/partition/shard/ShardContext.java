@@ -13,7 +13,6 @@ import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -21,9 +20,6 @@ import java.util.random.RandomGenerator;
 
 /** The environment of one shard's partitions. Only the shard's thread may use it. */
 public final class ShardContext {
-    /** A follower that waits for room in the engine asks again with every tick. */
-    private static final long FOLLOWER_PRIORITY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
     private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
 
     private static final int MAX_SCRATCH_BYTES = 2 << 20;
@@ -51,6 +47,7 @@ public final class ShardContext {
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
     private BooleanSupplier siteUpgradeCheck = () -> false;
     private final Budget fragmentBytes;
+    private final FollowerPriority followerPriority;
     private final Budget salvageSlots = new Budget(1);
     private final ChangeRing changeRing;
     private final RemoteClocks remoteClocks = new RemoteClocks();
@@ -61,7 +58,6 @@ public final class ShardContext {
     private final ShardScheduler scheduler;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
-    private long followerPriorityEndNanos = Long.MIN_VALUE;
 
     /** {@code mutationListener} receives each led partition whose outbound stream has new committed mutations. */
     public ShardContext(
@@ -90,6 +86,7 @@ public final class ShardContext {
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
         this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
+        this.followerPriority = new FollowerPriority(clock);
         this.changeRing = new ChangeRing(settings.changeFeedBytes(), clusterVersion);
         storage.attachRing(changeRing);
     }
@@ -109,14 +106,8 @@ public final class ShardContext {
         }
     }
 
-    /** Records that a follower waits for room in the engine. */
-    public void recordFollowerYield() {
-        followerPriorityEndNanos = getMonotonicNanos() + FOLLOWER_PRIORITY_NANOS;
-    }
-
-    /** Returns whether the engine's room is due to followers, whose entries have committed and cannot wait for long. */
-    public boolean hasWaitingFollower() {
-        return getMonotonicNanos() < followerPriorityEndNanos;
+    public FollowerPriority getFollowerPriority() {
+        return followerPriority;
     }
 
     public void runAtFlush(Runnable action) {

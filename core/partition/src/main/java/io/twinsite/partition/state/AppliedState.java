@@ -127,7 +127,7 @@ public final class AppliedState {
         lastYieldNanos = nowNanos;
         boolean mustYield = nowNanos - yieldStartNanos < MAX_YIELD_NANOS;
         if (mustYield) {
-            context.recordFollowerYield();
+            context.getFollowerPriority().recordFollowerYield();
         }
         return mustYield;
     }
