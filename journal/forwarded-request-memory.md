@@ -10,6 +10,10 @@ every call in progress.
 **Not fixed.** A limit on the bytes of running calls was built and reverted. An independent test of the fixes showed that below
 cluster version 3, writes queued behind one lock used it up, so the holder's write was refused and its lock expired. At any version
 it would make a holder wait for other keys' large writes. A correct limit must know the request, or stop counting it at its admission.
+From cluster version 3 the shard's own limits apply once it has taken a request, so only those that wait for a busy shard's thread add
+up. Replies add up in the connections' send buffers.
+
+**Test.** `ClusterRpcTest.boundsRunningRequestsOverAllCallers`, which is expected to fail, shows the requests.
 
 ## Repair replies
 

@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.shard.peer.NodeId;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,13 +32,11 @@ final class ClusterRpcTest {
     private ClusterRpc callee;
 
     @BeforeEach
-    void connectNodes() throws InterruptedException {
+    void connectNodes() {
         caller = startNode(new NodeId(Site.EAST, 1));
         callee = startNode(CALLEE);
         callee.registerHandler("echo", request -> request);
-        while (!caller.isConnected(CALLEE)) {
-            Thread.sleep(10);
-        }
+        waitUntil(() -> caller.isConnected(CALLEE));
     }
 
     @AfterEach
@@ -79,6 +81,32 @@ final class ClusterRpcTest {
         assertThat(largeCalls).allMatch(call -> Blocking.awaitCompletion(call, Duration.ofSeconds(20)));
     }
 
+    /** The handler stands for a shard that is too busy to take the requests. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*bytes of running requests.*")
+    void boundsRunningRequestsOverAllCallers() {
+        var runningBytes = new AtomicLong();
+        var handlersReleased = new CompletableFuture<byte[]>();
+        callee.registerHandler("hold", request -> {
+            runningBytes.addAndGet(request.length);
+            return handlersReleased.join();
+        });
+        byte[] request = new byte[Limits.MAX_BODY_BYTES];
+        try {
+            for (int nodeNumber = 2; nodeNumber < 8; nodeNumber++) {
+                ClusterRpc node = startNode(new NodeId(Site.EAST, nodeNumber));
+                waitUntil(() -> node.isConnected(CALLEE));
+                long previousBytes = runningBytes.get();
+                var call = node.callNode(CALLEE, "hold", request, Duration.ofMinutes(1));
+                waitUntil(() -> call.isDone() || runningBytes.get() > previousBytes);
+            }
+
+            assertThat(runningBytes.get()).as("bytes of running requests").isLessThanOrEqualTo(4L * request.length);
+        } finally {
+            handlersReleased.complete(new byte[0]);
+        }
+    }
+
     @Test
     void reportsUnknownMethod() {
         assertThatThrownBy(() -> callNode(CALLEE, "absent", new byte[0])).hasMessageContaining("method=absent");
@@ -106,6 +134,12 @@ final class ClusterRpcTest {
 
     private byte[] callNode(NodeId target, String method, byte[] request) {
         return caller.callNode(target, method, request, Duration.ofSeconds(30)).join();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            Blocking.sleepFor(Duration.ofMillis(10));
+        }
     }
 
     private ClusterRpc startNode(NodeId node) {
