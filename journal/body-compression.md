@@ -59,7 +59,7 @@ stores it in the partition and appends it to the stream, so snapshots and the ot
 | Send all dictionaries at the start of the merge | Rejected. The backlog arrives before the merge, so the site would hold unreadable bodies, for good if its peer then failed. |
 | The target lists its dictionaries in the handshake | Chosen. The source streams the missing ones again, and decompresses the bodies ahead of them. |
 
-Dictionaries are never deleted, and they contain fragments of the sampled bodies, also of documents deleted since.
+Dictionaries contain fragments of the sampled bodies, so unused ones are [removed](dictionary-secrets.md).
 
 ## A failure that only real processes showed
 

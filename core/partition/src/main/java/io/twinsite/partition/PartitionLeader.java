@@ -9,6 +9,7 @@ import io.twinsite.partition.backlog.BodyDiscarder;
 import io.twinsite.partition.conflict.ConflictPurger;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.dictionary.BodyEncoder;
+import io.twinsite.partition.dictionary.DictionaryCollector;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.document.BodyTransformer;
 import io.twinsite.partition.document.DocumentWriter;
@@ -78,6 +79,7 @@ final class PartitionLeader {
 
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
+    private final DictionaryCollector dictionaryCollector;
     private final InboundStream inboundStream;
     private final OutboundStream outboundStream;
     private final SalvageReinserter reinserter;
@@ -93,6 +95,7 @@ final class PartitionLeader {
         var documents = new DocumentWriter(state, merge::mayHaveLostCasValues);
         var conflicts = new ConflictWriter(state);
         var dictionaries = new PartitionDictionaries(state);
+        dictionaryCollector = new DictionaryCollector(state, dictionaries);
         var identity = new StreamIdentity(state);
         var branchRenewal = new BranchRenewal(state, identity);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
@@ -296,6 +299,7 @@ final class PartitionLeader {
         state.startTimer(context.getRandom().nextLong(intervalNanos / 2, intervalNanos), () -> {
             tombstonePurger.purgeExpiredTombstones();
             conflictPurger.purgeExpiredConflicts();
+            dictionaryCollector.collectDictionaries();
             schedulePurges();
         });
     }

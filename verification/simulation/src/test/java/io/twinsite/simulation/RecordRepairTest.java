@@ -21,6 +21,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.partition.state.Table;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.repair.RepairStatus;
@@ -259,6 +260,28 @@ class RecordRepairTest {
         flipBits(eastNodes, BODY);
 
         waitForRepairWithoutLoss(leader);
+    }
+
+    /** The silent replica may hold the body compressed, so the marker must keep the leader from removing dictionaries. */
+    @Test
+    void marksRawBodyFromOtherSite() {
+        putDocument(EAST, NEW_BODY.repeat(5));
+        scenario.waitUntilQuiescent();
+        LogCompaction.compactLog(scenario, cluster.getGroup(EAST, KEY));
+        scenario.waitUntilQuiescent();
+        restartEast();
+        var leader = getLeader();
+        listReplicas().getLast().process().setPaused(true);
+        flipBits(eastNodes, NEW_BODY);
+
+        waitForRepairWithoutLoss(leader);
+
+        var storage = leader.getShard()
+                .getStoreContext()
+                .getStorage()
+                .getPartition(leader.group().partition());
+        assertThat(storage.getTable(Table.DICTIONARIES.getId()).scanRecords(new byte[0], null, 2, 1024))
+                .hasSize(1);
     }
 
     @Test

@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param dictionaryBytes the maximum size of a trained dictionary
  * @param sampleBytes the amount of bodies from which one is trained
- * @param reviewInterval the time between checks of whether a new dictionary would compress better
+ * @param reviewInterval the time between checks of whether a new dictionary would compress better, and the
+ *     minimum between searches for unused ones
  */
 public record CompressionSettings(int dictionaryBytes, int sampleBytes, Duration reviewInterval) {
     public static final CompressionSettings DEFAULTS =

@@ -1,6 +1,7 @@
 package io.twinsite.partition.compression;
 
 import io.twinsite.model.Key;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,9 +47,18 @@ public final class DictionaryRegistry implements AutoCloseable {
         return preferredDictionary.get();
     }
 
-    /** Prefers a stored dictionary if the node has none, so that a restart does not add an equivalent one. */
+    /**
+     * Prefers a stored dictionary if the node has none, so that a restart does not add an equivalent one. One of an earlier
+     * release may hold the values of single documents, so it gets no new bodies.
+     */
     public void adoptDictionary(BodyDictionary dictionary) {
-        preferredDictionary.compareAndSet(null, dictionary);
+        if (DictionaryTrainer.isRedacted(dictionary)) {
+            preferredDictionary.compareAndSet(null, dictionary);
+        }
+    }
+
+    public Duration getReviewInterval() {
+        return settings.reviewInterval();
     }
 
     public void offerSample(Key key, byte[] body, long monotonicNanos) {

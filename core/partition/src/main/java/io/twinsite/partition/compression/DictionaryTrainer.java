@@ -8,12 +8,27 @@ import org.jspecify.annotations.Nullable;
 /** Trains a dictionary, and accepts it only if it does clearly better on samples that it was not trained on. */
 final class DictionaryTrainer {
     private static final double TRAINING_FRACTION = 0.75;
-    /** Every partition stores each accepted dictionary forever, so a small gain does not justify one. */
+    /** Every partition stores each accepted dictionary while a body uses it, so a small gain does not justify one. */
     private static final double MAX_RELATIVE_SIZE = 0.9;
     /** A small dictionary has shorter match offsets, so it wins on documents with little structure. */
     private static final int SMALL_CANDIDATE_DIVISOR = 8;
 
+    /** The offset of zstd's own 32-bit dictionary ID, which the frames omit (RFC 8878, section 5). */
+    private static final int ZSTD_ID_OFFSET = 4;
+    /** Marks a dictionary of redacted samples. zstd's trainer assigns no ID below 32,768. */
+    private static final byte[] REDACTED_ZSTD_ID = {1, 0, 0, 0};
+
     private DictionaryTrainer() {}
+
+    static boolean isRedacted(BodyDictionary dictionary) {
+        return Arrays.equals(
+                dictionary.getBytes(),
+                ZSTD_ID_OFFSET,
+                ZSTD_ID_OFFSET + REDACTED_ZSTD_ID.length,
+                REDACTED_ZSTD_ID,
+                0,
+                REDACTED_ZSTD_ID.length);
+    }
 
     /** Returns a dictionary that beats {@code current}, or no compression if that is null; otherwise returns null. */
     static byte @Nullable [] trainBetterDictionary(
@@ -32,6 +47,7 @@ final class DictionaryTrainer {
                 // zstd reports samples from which no dictionary of this size can be built as an error.
                 continue;
             }
+            System.arraycopy(REDACTED_ZSTD_ID, 0, buffer, ZSTD_ID_OFFSET, REDACTED_ZSTD_ID.length);
             try (var candidate = new BodyDictionary(Arrays.copyOf(buffer, (int) result))) {
                 int storedBytes = measureStoredBytes(testSamples, candidate);
                 if (storedBytes < bestStoredBytes) {

@@ -15,7 +15,6 @@ public final class BodyEncoder {
 
     private final ShardContext context;
     private final PartitionDictionaries dictionaries;
-    private @Nullable BodyDictionary activeDictionary;
     private long bytesAwaitingInstallation;
 
     public BodyEncoder(ShardContext context, PartitionDictionaries dictionaries) {
@@ -42,14 +41,13 @@ public final class BodyEncoder {
         }
         registry.offerSample(key, body, context.getMonotonicNanos());
         var preferred = registry.getPreferredDictionary();
-        if (preferred != null && preferred != activeDictionary) {
+        if (preferred != null && !dictionaries.isActive(preferred)) {
             bytesAwaitingInstallation += body.length;
             if (!dictionaries.isStored(preferred)
                     && bytesAwaitingInstallation < (long) INSTALLATION_COST_FACTOR * preferred.getBytes().length) {
                 return null;
             }
             dictionaries.installDictionary(preferred);
-            activeDictionary = preferred;
             bytesAwaitingInstallation = 0;
         }
         return preferred;

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's record of the dictionaries that its partition stores, and of those that the other site holds.
@@ -38,6 +39,7 @@ public final class PartitionDictionaries {
 
     private long targetCheckpoint = NO_HANDSHAKE;
     private List<Long> sessionDictionaryIds = List.of();
+    private @Nullable BodyDictionary activeDictionary;
 
     public PartitionDictionaries(LeaderState state) {
         this.state = state;
@@ -118,23 +120,45 @@ public final class PartitionDictionaries {
         return storedIds.contains(dictionary.getId());
     }
 
+    /** Returns whether {@code dictionary} was installed last, and none has been removed since. */
+    boolean isActive(BodyDictionary dictionary) {
+        return dictionary == activeDictionary;
+    }
+
     /** Prepares both sites for bodies that are compressed with {@code dictionary}. */
     void installDictionary(BodyDictionary dictionary) {
+        activeDictionary = dictionary;
         if (targetCheckpoint != NO_HANDSHAKE || !isStored(dictionary)) {
             storeDictionary(dictionary);
             streamDictionaryIfMissing(dictionary.getId());
         }
     }
 
-    private void storeDictionary(BodyDictionary dictionary) {
+    /** See {@link DictionaryCollector} for the conditions. */
+    void removeDictionary(long id) {
+        storedIds.remove(Long.valueOf(id));
+        activeDictionary = null;
+        writeIdList();
+        state.deleteRecord(Table.DICTIONARIES, BodyDictionary.encodeRecordKey(id));
+    }
+
+    void storeDictionary(BodyDictionary dictionary) {
         if (isStored(dictionary)) {
             return;
         }
         storedIds.add(dictionary.getId());
+        writeIdList();
+        state.putRecord(Table.DICTIONARIES, BodyDictionary.encodeRecordKey(dictionary.getId()), dictionary.getBytes());
+    }
+
+    private void writeIdList() {
+        if (storedIds.isEmpty()) {
+            state.deleteRecord(Table.DICTIONARIES, ID_LIST_KEY);
+            return;
+        }
         var writer = new ByteWriter();
         writer.writeLongs(storedIds);
         state.putRecord(Table.DICTIONARIES, ID_LIST_KEY, writer.toByteArray());
-        state.putRecord(Table.DICTIONARIES, BodyDictionary.encodeRecordKey(dictionary.getId()), dictionary.getBytes());
     }
 
     private void streamDictionaryIfMissing(long id) {

@@ -21,6 +21,7 @@ import io.twinsite.storage.CorruptionException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class LeaderState {
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private final Runnable proposeAction = this::proposeOpenEntry;
     private @Nullable PendingEntry openEntry;
+    private Consumer<Effect> effectListener = _ -> {};
     private int activeRequestCount;
     private boolean isProposalSuspended;
     private boolean isClosed;
@@ -155,7 +157,13 @@ public final class LeaderState {
                 new Mutation(sequence, kind, key, version, vector, content, clock.stampMutation())));
     }
 
+    /** {@code listener} sees each effect before it is added, and may add others, which then share its entry. */
+    public void setEffectListener(Consumer<Effect> listener) {
+        effectListener = listener;
+    }
+
     public void addEffect(Effect effect) {
+        effectListener.accept(effect);
         var entry = getOrOpenEntry();
         entry.effects.add(effect);
         chargeBytes(entry, EntryCodec.estimateSizeBytes(effect));

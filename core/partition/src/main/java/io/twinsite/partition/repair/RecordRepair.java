@@ -7,6 +7,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
+import io.twinsite.partition.dictionary.RawCopies;
 import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
@@ -212,7 +213,9 @@ public final class RecordRepair implements LostDocuments.Loss {
         if (metadata != null
                 && Objects.equals(copyKey, key)
                 && metadata.version().equals(version)) {
-            documents.putDocument(new Document(copyKey, metadata, content));
+            var copy = new Document(copyKey, metadata, content);
+            new RawCopies(storage).recordCopy(copy);
+            documents.putDocument(copy);
             markStored();
         }
     }

@@ -18,7 +18,7 @@ public enum Table {
     QUEUES(4),
     /** Timestamp and key of each tombstone received from the other site, without a value. */
     RECEIVED_TOMBSTONES(5),
-    /** Dictionary ID to compression dictionary, and one record that lists the IDs. */
+    /** Dictionary ID to compression dictionary, one record that lists the IDs, and the markers of repaired raw bodies. */
     DICTIONARIES(6),
     /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
     MERGE_VERSIONS(14),

@@ -20,7 +20,6 @@ import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.storage.ScanOrder;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +88,6 @@ class BodyCompressionTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "dictionaries that no body uses")
     void removesDictionaryThatNoBodyUses() {
         east.deleteDocument(KEY);
         TestStream.exchangeMutations(east, west);

@@ -1,0 +1,234 @@
+package io.twinsite.partition.dictionary;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.model.Site;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.compression.BodyCompressor;
+import io.twinsite.partition.compression.CompressionSettings;
+import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.partition.state.Table;
+import io.twinsite.partition.testing.Requests;
+import io.twinsite.partition.testing.TestSite;
+import io.twinsite.partition.testing.TestStream;
+import io.twinsite.storage.TableRecord;
+import io.twinsite.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restart empties the node's registry, so a read after it needs the partition's stored dictionary. */
+class DictionaryCollectorTest {
+    private static final Key KEY = Key.of("pallet-7");
+    private static final String SHARED_VALUE = "Vireo Freight";
+    private static final String BODY =
+            "{\"state\":\"IN_TRANSIT\",\"origin\":\"Rotterdam\",\"destination\":\"Chicago\",\"carrier\":\"Vireo Freight\"}";
+    private static final Duration COLLECTION_TIME = Duration.ofMinutes(5);
+
+    private final TestSite east = new TestSite(Site.EAST);
+    private final TestSite west = new TestSite(Site.WEST);
+
+    @BeforeEach
+    void shareCompressedDocument() {
+        writeCompressedDocument(east);
+        TestStream.exchangeMutations(east, west);
+    }
+
+    @Test
+    void removesUnusedDictionaryFromEveryReplicaOfBothSites() {
+        deleteAtBothSites();
+
+        for (var site : List.of(east, west)) {
+            site.runFor(COLLECTION_TIME);
+            assertThat(listRecords(site)).isEmpty();
+            site.failOver(0);
+            assertThat(listRecords(site)).isEmpty();
+        }
+    }
+
+    @Test
+    void retainsDictionaryOfDocumentOnLaterPage() {
+        IntStream.range(0, 2000).forEach(index -> west.putDocument(Key.of("raw-" + index), "{}"));
+        TestStream.exchangeMutations(east, west);
+
+        collectAndRestart(west);
+
+        assertThat(west.getBody(KEY)).isEqualTo(BODY);
+    }
+
+    @Test
+    void retainsDictionaryOfBacklog() {
+        east.putDocument(KEY, BODY);
+        east.deleteDocument(KEY);
+
+        collectAndRestart(east);
+
+        assertThat(east.getPartition().getOutboundStream().readMutations(1, 1))
+                .singleElement()
+                .satisfies(mutation ->
+                        assertThat(Requests.toText(mutation.content())).isEqualTo(BODY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retainsDictionaryOfConflictRecord(boolean isWinnerCompressed) {
+        var winnerSite = isWinnerCompressed ? east : west;
+        var loserSite = isWinnerCompressed ? west : east;
+        winnerSite.runFor(Duration.ofSeconds(1));
+        east.putDocument(KEY, BODY);
+        west.putDocument(KEY, "raw");
+        TestStream.exchangeMutations(loserSite, winnerSite);
+        deleteAtBothSites();
+
+        collectAndRestart(winnerSite);
+
+        var conflict = winnerSite.listConflicts().getFirst();
+        assertThat(Requests.toText(isWinnerCompressed ? conflict.winnerContent().content() : conflict.loserContent()))
+                .isEqualTo(BODY);
+    }
+
+    @Test
+    void retainsDictionaryOfQueuedWrite() {
+        var site = new TestSite(Site.WEST, TestSite.SETTINGS.withRetentions(Duration.ofSeconds(1), null));
+        var source = new TestSite(Site.EAST);
+        source.putDocument(KEY, "raw");
+        TestStream.exchangeMutations(source, site);
+        long token = site.lockDocument(KEY);
+        writeCompressedDocument(source);
+        TestStream.exchangeMutations(source, site);
+
+        site.runFor(Duration.ofSeconds(20));
+        assertThat(listRecords(site)).isNotEmpty();
+        site.restartProcesses();
+        site.executeRequest(new Request.Unlock(KEY, token));
+
+        assertThat(site.getBody(KEY)).isEqualTo(BODY);
+    }
+
+    @Test
+    void storesRemovedDictionaryAgainForLocalAndReplicatedBody() {
+        deleteAtBothSites();
+        for (var site : List.of(east, west)) {
+            site.runFor(COLLECTION_TIME);
+            assertThat(listRecords(site)).isEmpty();
+        }
+
+        IntStream.range(0, 100).forEach(_ -> east.putDocument(KEY, BODY));
+        TestStream.exchangeMutations(east, west);
+
+        for (var site : List.of(east, west)) {
+            site.restartReplicas();
+            assertThat(readStoredDocument(site).content().encoding()).isEqualTo(BodyCompressor.ENCODING);
+            assertThat(site.getBody(KEY)).isEqualTo(BODY);
+        }
+    }
+
+    @Test
+    void retainsDictionaryOfBodyThatArrivesAtAnyTimeOfCollection() {
+        for (int delaySeconds = 0; delaySeconds < 180; delaySeconds += 10) {
+            deleteAtBothSites();
+            west.runFor(Duration.ofSeconds(delaySeconds));
+            east.putDocument(KEY, BODY);
+            TestStream.exchangeMutations(east, west);
+
+            west.runFor(Duration.ofMinutes(2));
+
+            assertThat(listRecords(west)).as("delay_seconds=%d", delaySeconds).isNotEmpty();
+        }
+    }
+
+    @Test
+    void retainsDictionaryThatFollowerNeedsForLeadersRawCopy() {
+        var storage = west.getEngine().getPartition(0);
+        var rawCopy = new Document(KEY, readStoredDocument(west).metadata(), Content.ofRaw(0, Requests.toBytes(BODY)));
+        new RawCopies(storage).recordCopy(rawCopy);
+        storage.getDocuments().putDocument(rawCopy);
+
+        collectAndRestart(west);
+        west.failOver(0);
+
+        assertThat(west.getBody(KEY)).isEqualTo(BODY);
+    }
+
+    @Test
+    void removesNothingBeforeClusterVersion3() {
+        var site = new TestSite(Site.WEST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V2));
+        var source = new TestSite(Site.EAST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V2));
+        writeCompressedDocument(source);
+        source.deleteDocument(KEY);
+        TestStream.exchangeMutations(source, site);
+
+        site.runFor(COLLECTION_TIME);
+
+        assertThat(listRecords(site)).isNotEmpty();
+    }
+
+    @Test
+    void adoptsNoDictionaryOfEarlierRelease() {
+        byte[] bytes = listRecords(east).getLast().value();
+        byte[] earlierBytes = bytes.clone();
+        // zstd's trainer assigns an ID from 32,768, in the little-endian bytes 4 to 7.
+        earlierBytes[6] = 1;
+        try (var registry = new DictionaryRegistry(CompressionSettings.DEFAULTS, Runnable::run)) {
+            registry.adoptDictionary(registry.registerDictionary(earlierBytes));
+            registry.adoptDictionary(registry.registerDictionary(bytes));
+
+            assertThat(registry.getPreferredDictionary().getBytes()).isEqualTo(bytes);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "dictionaries with a value of deleted documents")
+    void removesValueOfDeletedDocumentsFromDictionaryInUse() {
+        east.putDocument(Key.of("pallet-8"), BODY.replace(SHARED_VALUE, "Heron Lines"));
+        deleteAtBothSites();
+
+        east.runFor(COLLECTION_TIME);
+
+        assertThat(listRecords(east))
+                .as("dictionaries with a value of deleted documents")
+                .noneMatch(record -> new String(record.value(), ISO_8859_1).contains(SHARED_VALUE));
+    }
+
+    private void deleteAtBothSites() {
+        east.deleteDocument(KEY);
+        TestStream.exchangeMutations(east, west);
+    }
+
+    private static void collectAndRestart(TestSite site) {
+        site.runFor(COLLECTION_TIME);
+        site.flushEngines();
+        site.restartReplicas();
+    }
+
+    private static void writeCompressedDocument(TestSite site) {
+        var context = site.getContext();
+        for (int index = 0; index < 300; index++) {
+            context.getDictionaries()
+                    .offerSample(
+                            Key.of("sample-" + index), Requests.toBytes(BODY + index), context.getMonotonicNanos());
+            site.putDocument(KEY, BODY);
+        }
+        assertThat(readStoredDocument(site).content().encoding()).isEqualTo(BodyCompressor.ENCODING);
+    }
+
+    private static Document readStoredDocument(TestSite site) {
+        return site.getEngine().getPartition(0).getDocuments().getDocument(KEY);
+    }
+
+    private static List<TableRecord> listRecords(TestSite site) {
+        return site.getEngine()
+                .getPartition(0)
+                .getTable(Table.DICTIONARIES.getId())
+                .scanRecords(new byte[0], null, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+}
