@@ -1,11 +1,15 @@
-# A holder can make queued edits inside an attribute late
+# A holder could make queued edits inside an attribute late
 
 **Found by** an independent review of the [charge for such edits](attribute-field-edits-late.md).
 
-**Symptom.** Edits inside a small local attribute are admitted at almost no charge. If the holder then enlarges it to 60 KB, each one parses that text. At the measured 22 ns per byte, about 7,500 of them take 10 s, and a queue admits 100,000.
+**Symptom.** Edits inside a small local attribute were admitted at almost no charge. If the holder then enlarged it to 60 KB, each one parsed that text. At 1.2 to 1.4 ms per edit, about 7,500 of them took 10 s, and a queue admits 100,000.
 
 **Cause.** The charge uses the attribute's size at admission, and the holder's write goes ahead of the queue.
 
-**Not fixed.** Charging each such edit for 64 KiB would refuse ordinary imports beyond about 2,700 per shard. Refusing the holder's write would break its own guarantee. A fix must share one parse among consecutive queue entries.
+**Fix.** A stored attribute is valid JSON, so `FieldLocator` finds the edited fields without parsing the others. An edit of a 60 KB attribute now takes 0.12 to 0.25 ms on a loaded machine. Every queued edit inside a local attribute is charged at least 0.18 ms, whatever the attribute's size.
 
-**Test.** `RewriteCostTest.boundsDrainOfEditsInsideAttributeThatHolderEnlarges` is expected to fail.
+**Cost.** A shard queues about 34,000 such edits instead of about 400,000.
+
+**Rejected.** Charging for the old parse of 64 KiB would refuse edits beyond about 2,700 per shard. Refusing the holder's write would break its own guarantee. A parse that consecutive entries share is lost whenever one of them fails.
+
+**Tests.** `RewriteCostTest.boundsDrainOfEditsInsideAttributeThatHolderEnlarges` bounds the cost of an edit, and `chargesEditInsideSmallLocalAttributeForItsEnlargement` their number. The first used to compare the drain with that of a queue a third as long, which only refusing edits beyond about 4,000 could satisfy. `FieldLocatorTest` compares the results with the parser's.

@@ -60,25 +60,30 @@ public final class Attributes {
     }
 
     public @Nullable String findJson(String name) {
-        int offset = findEntryOffset(name);
-        if (offset == NOT_FOUND) {
-            return null;
-        }
-        var reader = createReader(offset);
-        skipString(reader);
-        return reader.readString();
+        var reader = findValue(name);
+        return reader == null ? null : reader.readString();
+    }
+
+    public byte @Nullable [] findJsonBytes(String name) {
+        var reader = findValue(name);
+        return reader == null ? null : reader.readBytes();
     }
 
     /** Returns a copy in which {@code name} has the value {@code json}. The other attributes are not decoded. */
     public Attributes withAttribute(String name, String json) {
+        return withAttributeBytes(name, json.getBytes(UTF_8));
+    }
+
+    /** Like {@link #withAttribute}, with {@code json} in UTF-8. */
+    public Attributes withAttributeBytes(String name, byte[] json) {
         int offset = findEntryOffset(name);
         int startOffset = offset == NOT_FOUND ? findInsertionOffset(name) : offset;
         int endOffset = offset == NOT_FOUND ? startOffset : getEndOffset(offset);
         int retainedBytes = encoded.length - (endOffset - startOffset);
-        var writer = new ByteWriter(retainedBytes + name.length() + json.length() + MIN_PREFIX_BYTES);
+        var writer = new ByteWriter(retainedBytes + name.length() + json.length + MIN_PREFIX_BYTES);
         writer.writeRaw(encoded, 0, startOffset);
         writer.writeString(name);
-        writer.writeString(json);
+        writer.writeBytes(json);
         writer.writeRaw(encoded, endOffset, encoded.length - endOffset);
         // A typical attribute fills the initial capacity exactly, and needs no second copy.
         return new Attributes(
@@ -120,6 +125,16 @@ public final class Attributes {
     @Override
     public String toString() {
         return isInherited() ? "INHERITED" : toMap().toString();
+    }
+
+    private @Nullable ByteReader findValue(String name) {
+        int offset = findEntryOffset(name);
+        if (offset == NOT_FOUND) {
+            return null;
+        }
+        var reader = createReader(offset);
+        skipString(reader);
+        return reader;
     }
 
     private int findEntryOffset(String name) {

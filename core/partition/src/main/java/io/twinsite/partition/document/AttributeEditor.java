@@ -89,18 +89,18 @@ final class AttributeEditor {
         }
         OpenPatch open = openPatchesByName.get(name);
         if (open == null) {
-            open = openPatch(edits.subList(editIndex, edits.size()), name, attributes.findJson(name));
+            open = openPatch(edits.subList(editIndex, edits.size()), name, attributes.findJsonBytes(name));
             openPatchesByName.put(name, open);
         }
         var _ = open.patch.applyEdit(open.appliedCount++);
         if (open.appliedCount == open.editCount) {
             openPatchesByName.remove(name);
-            attributes.setJson(name, new String(open.patch.toBytes(), StandardCharsets.UTF_8));
+            attributes.setJsonBytes(name, open.patch.toBytes());
         }
     }
 
     /** Collects the edits of the fields of {@code name}, up to the next edit of that whole attribute. */
-    private OpenPatch openPatch(List<AttributeEdit> remainingEdits, String name, @Nullable String attributeJson)
+    private OpenPatch openPatch(List<AttributeEdit> remainingEdits, String name, byte @Nullable [] attributeJson)
             throws RequestException {
         var first = remainingEdits.getFirst();
         if (attributeJson == null && !first.createParents()) {
@@ -112,10 +112,9 @@ final class AttributeEditor {
                 .map(this::toBodyEdit)
                 .toList();
         var patch = new JsonPatch(
-                attributeJson == null ? null : attributeJson.getBytes(StandardCharsets.UTF_8),
-                fieldEdits,
-                AttributeEditor::parseFieldPath,
-                StreamReadConstraints.DEFAULT_MAX_DEPTH);
+                attributeJson, fieldEdits, AttributeEditor::parseFieldPath, StreamReadConstraints.DEFAULT_MAX_DEPTH);
+        // A stored attribute has been validated.
+        var _ = patch.tryLocateFields();
         return new OpenPatch(patch, fieldEdits.size());
     }
 

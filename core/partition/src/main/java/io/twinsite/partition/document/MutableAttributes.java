@@ -1,5 +1,7 @@
 package io.twinsite.partition.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twinsite.model.Attributes;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +28,29 @@ final class MutableAttributes {
         return jsonByName == null ? attributes.findJson(name) : jsonByName.get(name);
     }
 
+    byte @Nullable [] findJsonBytes(String name) {
+        if (jsonByName == null) {
+            return attributes.findJsonBytes(name);
+        }
+        String json = jsonByName.get(name);
+        return json == null ? null : json.getBytes(UTF_8);
+    }
+
     /** Null {@code json} removes the attribute. */
     void setJson(String name, @Nullable String json) {
+        setJsonBytes(name, json == null ? null : json.getBytes(UTF_8));
+    }
+
+    void setJsonBytes(String name, byte @Nullable [] json) {
         if (jsonByName == null && copyCount++ == MAX_COPY_COUNT) {
             jsonByName = attributes.toMap();
         }
         if (jsonByName == null) {
-            attributes = json == null ? attributes.withoutAttribute(name) : attributes.withAttribute(name, json);
+            attributes = json == null ? attributes.withoutAttribute(name) : attributes.withAttributeBytes(name, json);
         } else if (json == null) {
             jsonByName.remove(name);
         } else {
-            jsonByName.put(name, json);
+            jsonByName.put(name, new String(json, UTF_8));
         }
     }
 

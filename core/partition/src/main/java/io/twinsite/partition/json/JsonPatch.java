@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** Applies a sequence of edits to a copy of a body. Each edit sees the result of those before it. */
 public final class JsonPatch {
     private final List<PathEditor> editors = new ArrayList<>();
-    private final JsonScanner bodyScanner;
+    private final SearchKeys keys = new SearchKeys();
+    private final byte[] text;
+    private final int maxDepth;
+    private @Nullable JsonScanner bodyScanner;
     private @Nullable JsonValue root;
 
     /** Null {@code body} starts from an empty object or array, whichever the first of {@code edits} needs. */
@@ -20,19 +23,27 @@ public final class JsonPatch {
     /** {@code pathParser} interprets the path of each edit. {@code maxDepth} limits the nesting of the text. */
     public JsonPatch(
             byte @Nullable [] body, List<BodyEdit> edits, Function<String, JsonPath> pathParser, int maxDepth) {
-        var keys = new SearchKeys();
+        this.maxDepth = maxDepth;
         for (BodyEdit edit : edits) {
             editors.add(new PathEditor(edit, pathParser.apply(edit.path()), maxDepth, keys));
         }
-        byte[] text = body != null
+        text = body != null
                 ? body
                 : Slice.EMPTY.encloseInBrackets(editors.getFirst().needsArrayRoot());
-        bodyScanner = new JsonScanner(text, keys, 0, maxDepth);
+    }
+
+    /**
+     * Replaces the validating pass over the body with a faster one, or returns false unless the body is an object.
+     * Requires that the body is valid JSON, and that the edits only set and remove fields.
+     */
+    public boolean tryLocateFields() {
+        root = FieldLocator.locateFields(text, keys);
+        return root != null;
     }
 
     /** Parses about {@code maxBytes} of the body and the values ahead of the edits, and returns whether all are parsed. */
     public boolean scanBytes(int maxBytes) {
-        int remainingBytes = bodyScanner.scanBytes(maxBytes);
+        int remainingBytes = getBodyScanner().scanBytes(maxBytes);
         for (PathEditor editor : editors) {
             remainingBytes = editor.getValueScanner().scanBytes(remainingBytes);
         }
@@ -48,9 +59,16 @@ public final class JsonPatch {
         return getRoot().toDocumentBytes();
     }
 
+    private JsonScanner getBodyScanner() {
+        if (bodyScanner == null) {
+            bodyScanner = new JsonScanner(text, keys, 0, maxDepth);
+        }
+        return bodyScanner;
+    }
+
     private JsonValue getRoot() throws PathException {
         if (root == null) {
-            root = bodyScanner.readDocument();
+            root = getBodyScanner().readDocument();
         }
         return root;
     }

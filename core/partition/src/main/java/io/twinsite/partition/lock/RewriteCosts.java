@@ -22,6 +22,12 @@ final class RewriteCosts {
     /** After the pass over a whole text, each edit parses the part around its path again. */
     private static final int REPARSED_BYTES_PER_EDIT = 2048;
 
+    /**
+     * The least charge of an edit inside a local attribute, which the holder may enlarge. Locating a field in attributes of
+     * the maximum size takes about as long as logging this many bytes, and a batch logs them only once.
+     */
+    private static final int MIN_LOCAL_FIELD_EDIT_BYTES = 10 << 10;
+
     /** The fixed cost of a write covers a smaller rewrite. */
     private static final int MIN_CHARGED_BYTES = 256;
 
@@ -80,6 +86,9 @@ final class RewriteCosts {
             long attributeBytes = Math.min(sizeBytes, Limits.MAX_ATTRIBUTE_BYTES);
             sizeBytes += PATCH_COST_PER_BODY_BYTE
                     * (attributeBytes + fieldEditCount * Math.min(attributeBytes, REPARSED_BYTES_PER_EDIT));
+        }
+        if (update.listAttributeEdits().stream().anyMatch(edit -> edit.isFieldEdit() && edit.isLocal())) {
+            sizeBytes = Math.max(sizeBytes, MIN_LOCAL_FIELD_EDIT_BYTES);
         }
         return sizeBytes < MIN_CHARGED_BYTES ? 0 : (int) sizeBytes;
     }

@@ -20,11 +20,11 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.partition.state.Table;
 import io.twinsite.partition.testing.TestSite;
-import io.twinsite.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
@@ -73,21 +73,31 @@ class RewriteCostTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "allocated bytes of the drain")
     void boundsDrainOfEditsInsideAttributeThatHolderEnlarges() {
-        storeLargeAttribute();
+        east.putDocument(KEY, "{}");
         long token = east.lockDocument(KEY);
-        assertThat(queueEdits("_scans.first", 3_000)).isLessThan(3_000);
-        long fullQueueBytes = measureAllocatedBytes(new Request.Unlock(KEY, token));
-        east.executeRequest(createEdit(KEY, AttributeEdit.ofUpsert("_scans", "{}")));
-        token = east.lockDocument(KEY);
-        queueEdits("_scans.first", 6_000);
-        var enlargement = createEdit(KEY, AttributeEdit.ofUpsert("_scans.old", "\"" + "x".repeat(60_000) + "\""));
+        int editCount = 1000;
+        queueEdits("_scans.first", editCount);
+        String json = IntStream.range(0, 7000)
+                .mapToObj(index -> "\"" + Integer.toString(index, Character.MAX_RADIX) + "\":1")
+                .collect(Collectors.joining(",", "{", "}"));
+        var enlargement = createEdit(KEY, AttributeEdit.ofUpsert("_scans", json));
 
         long drainBytes = measureAllocatedBytes(new Request.Write(KEY, enlargement.update(), Condition.ofCas(token)));
 
-        assertThat(east.getStatus().deferredCount()).isZero();
-        assertThat(drainBytes).as("allocated bytes of the drain").isLessThan(2 * fullQueueBytes);
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_scans"))
+                .isEqualTo(json.replace("}", ",\"first\":999}"));
+        // An edit copies the text about 7 times. Parsing its fields would allocate 40 times its size.
+        assertThat(drainBytes).as("allocated bytes of the drain").isLessThan(12L * editCount * json.length());
+    }
+
+    @Test
+    void chargesEditInsideSmallLocalAttributeForItsEnlargement() {
+        east.putDocument(KEY, "{}");
+        east.lockDocument(KEY);
+
+        assertThat(queueEdits("_scans.first", 40_000))
+                .isCloseTo(countWritesWithinBudget(10 << 10), Offset.offset(500L));
     }
 
     @Test
