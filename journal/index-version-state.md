@@ -85,11 +85,22 @@ in both records. So neither a body nor an attribute of A appears in B. B does ke
 that site writes B; `verify` reports the difference.
 
 The hash is PolymurHash, whose collision bound holds for any two keys, so a client cannot construct a collision. The other replicas
-keep both documents. These remedies were rejected without building them:
+keep both documents.
+
+An index entry cannot tell an overwrite of A from an insertion of B, so an exact remedy needs A's key, from memory or from disk.
+The second was built: every lookup and write compared the key in the old record, a colliding key took the next free fingerprint,
+and the version state was unused. `SegmentBackendTest.keepsBothDocumentsWhosePositionsAndFingerprintsCollide` passed, but three of
+the twelve cases of `ColdReadTest` failed. Upserts and imports read again, and in a backlog's replay and a site's rebuild a follower's
+shard waited for the disk while it applied an overwrite, which stalls every partition that the shard leads. A run on real processes
+failed to start on the overloaded machine, with and without the change. The table above gives a lower bound: with reads at leaders alone,
+a capped disk took the lag from 0.3 to 16 s. That is worse than the bug, so the change was dropped, and the test is expected to fail.
+
+These remedies were rejected without building them:
 
 | Remedy | Fault |
 |---|---|
-| Compare the key in the old record | The only exact one. Every overwrite on every replica would read, which on a capped disk took the lag from 0.3 to 16 s with leaders alone |
+| Only leaders compare keys, and log whether a key is new | Followers would not wait, but the lag of 16 s would return |
+| Keep the keys in memory | Up to 250 more bytes per document, which is now 70 to 82. Unless the index journal holds them too, a restarted node reads as above |
 | Rebuild a replica whose index is smaller than its header's counts | Misses a collision at the leader, which does not count B. Any error in the counts would discard intact replicas |
 
 ## Wrong guess

@@ -84,7 +84,9 @@ Beyond parity, replicas exchange key ranges. A lost block hides which keys it he
 
 **Not built.** Reading a newer table file beneath a damaged block's key range, so three overlapping ranges block although
 their damaged records differ (`SalvagingStoreTest.keepsNewerVersionsOfRecordsInDamagedBlock` is expected to fail). Those records alone would
-not unblock the partition, because no replica could show that the overlap held no other key. Taking table records from a replica that is behind and has lost its index.
+not unblock the partition, because no replica could show that the overlap held no other key: with one more record in all three
+damaged blocks, the readable records would be the same. Older files are no safe source either, because the block may have held a
+deletion. A fix needs a digest of each key range in the header, so every table write would read the value that it replaces. Taking table records from a replica that is behind and has lost its index.
 
 ## Unwinding
 
