@@ -31,7 +31,7 @@ public record PendingSalvageFile(Path path) {
         private WinnerContent lastWinner = WinnerContent.UNAVAILABLE;
 
         StoredItem omitRepeatedWinner(SalvagedItem item) {
-            if (item instanceof SalvagedItem.Conflict(var conflict)
+            if (item instanceof SalvagedItem.Conflict(var conflict, var _, var _)
                     && lastWinner.state() == WinnerContent.State.PRESENT
                     && conflict.winnerContent().equals(lastWinner)) {
                 return new StoredItem(replaceWinner(item, WinnerContent.UNAVAILABLE), true);
@@ -46,16 +46,19 @@ public record PendingSalvageFile(Path path) {
         }
 
         private void recordWinner(SalvagedItem item) {
-            if (item instanceof SalvagedItem.Conflict(var conflict)
+            if (item instanceof SalvagedItem.Conflict(var conflict, var _, var _)
                     && conflict.winnerContent().state() == WinnerContent.State.PRESENT) {
                 lastWinner = conflict.winnerContent();
             }
         }
 
         private static SalvagedItem replaceWinner(SalvagedItem item, WinnerContent winner) {
-            var conflict = ((SalvagedItem.Conflict) item).conflict();
+            var original = (SalvagedItem.Conflict) item;
+            var conflict = original.conflict();
             return new SalvagedItem.Conflict(
-                    conflict.withContents(conflict.bodyState(), conflict.loserContent(), winner));
+                    conflict.withContents(conflict.bodyState(), conflict.loserContent(), winner),
+                    original.sequence(),
+                    original.lineage());
         }
     }
 

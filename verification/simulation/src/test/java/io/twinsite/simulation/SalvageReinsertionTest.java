@@ -23,7 +23,6 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that the writes and conflict records of replicas that a forced recovery discards return to the partition. */
@@ -230,10 +230,20 @@ class SalvageReinsertionTest {
                 .containsExactly("RECOVERY: forked < current");
     }
 
-    @Test
-    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain(boolean isOtherSiteRestored) {
         putBody(EAST, keys.get(0), "initial");
+        List<SimulatedNode> westNodes = cluster.getNodes(WEST);
+        List<NodeDisks> westDisks = westNodes.stream().map(this::copyDisks).toList();
+        IntStream.range(0, 50).forEach(_ -> putBody(WEST, keys.get(1), "shipped"));
         stopStaleNode();
+        if (isOtherSiteRestored) {
+            // The new stream repeats sequences that the stale node has received.
+            westNodes.forEach(node -> node.replaceDisks(westDisks.get(westNodes.indexOf(node))));
+            westNodes.forEach(SimulatedNode::startProcess);
+            cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        }
         Runnable healLink = scenario.cutLink();
         putBody(WEST, keys.get(0), "loser");
         putBody(EAST, keys.get(0), "winner");
@@ -360,7 +370,6 @@ class SalvageReinsertionTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "losers of the other site's write")
     void recordsReplacedUnshippedWriteThatLostToOtherSite() {
         putBody(EAST, keys.get(0), "initial");
         stopStaleNode();
@@ -382,27 +391,154 @@ class SalvageReinsertionTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "purged records")
-    void reinsertsNoPurgedConflictRecord() {
-        Runnable healLink = scenario.cutLink();
-        putBody(WEST, keys.get(0), "loser");
-        putBody(EAST, keys.get(0), "winner");
-        healLink.run();
-        scenario.waitUntil(() -> !listConflicts().isEmpty());
+    void recordsNoReplacedWriteThatOtherSiteHasApplied() {
+        putBody(EAST, keys.get(0), "initial");
         stopStaleNode();
+        Runnable restoreAcknowledgements =
+                cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() == WEST && receiver.site() == EAST);
+        List.of("first", "second").forEach(body -> putBody(EAST, keys.get(0), body));
+        cluster.getScheduler().runFor(Duration.ofMillis(500));
+        assertBody(keys.get(0), "second");
+        putBody(WEST, keys.get(0), "remote");
+        recoverOnStaleNode();
+        restoreAcknowledgements.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(0), "later");
+
+        reinsertSalvagedItems();
+
+        assertThat(currentNodes.getFirst().getSalvage().listWrites())
+                .map(write -> decodeBody(write.content()))
+                .contains("first");
+        assertThat(listConflicts())
+                .map(conflict -> decodeBody(conflict.loserContent()))
+                .doesNotContain("first");
+    }
+
+    @Test
+    void recordsNoWriteThatEarlierDiskHasReinserted() {
+        stopStaleNode();
+        Runnable healLink = scenario.cutLink();
+        List.of("first", "second").forEach(body -> putBody(EAST, keys.get(0), body));
+        recoverOnStaleNode();
+        healLink.run();
+        reinsertSalvagedItems(currentNodes.subList(0, 1));
+        assertBody(keys.get(0), "second");
+        putBody(WEST, keys.get(0), "remote");
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        putBody(EAST, keys.get(0), "later");
+
+        reinsertSalvagedItems(currentNodes.subList(1, 2));
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 140})
+    void reinsertsNoPurgedConflictRecord(int leadershipCount) {
+        createConflict(keys.get(0));
+        stopStaleNode();
+        createConflict(keys.get(1));
+        transferLeaderships(leadershipCount);
         recoverOnStaleNode();
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
         assertThat(listConflicts()).hasSize(1);
+        purgeConflicts();
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts()).map(ConflictRecord::key).containsExactly(keys.get(1));
+    }
+
+    @Test
+    void reinsertsNoConflictRecordThatWasPurgedAfterEarlierDisk() {
+        stopStaleNode();
+        createConflict(keys.get(0));
+        recoverOnStaleNode();
+        reinsertSalvagedItems(currentNodes.subList(0, 1));
+        assertThat(listConflicts()).hasSize(1);
+        purgeConflicts();
+
+        reinsertSalvagedItems(currentNodes.subList(1, 2));
+
+        assertThat(listConflicts()).as("purged records").isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"140, 0", "0, 140"})
+    void recordsNoRetainedWriteAfterManyLeaderships(int discardedCount, int survivingCount) {
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "retained");
+        stopStaleNode();
+        transferLeaderships(discardedCount);
+        putBody(EAST, keys.get(1), "unshipped");
+        recoverOnStaleNode();
+        for (int count = 0; count < survivingCount; count++) {
+            staleNode.cutPower();
+            forceRecovery();
+            putBody(EAST, keys.get(2), "other");
+        }
+        putBody(EAST, keys.get(0), "newer");
+        healLink.run();
+
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(1), "unshipped");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
+    }
+
+    @Test
+    void recordsUnshippedInsertThatPrecedesPurgedTombstone() {
+        stopStaleNode();
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "unshipped");
+        recoverOnStaleNode();
+        healLink.run();
+        putBody(EAST, keys.get(0), "newer");
+        assertThat(scenario.executeRequest(EAST, new Request.Write(keys.get(0), new Update.Delete(), Condition.NONE)))
+                .isInstanceOf(Response.Written.class);
+        cluster.getScheduler().runFor(TOMBSTONE_RETENTION.plusSeconds(50));
+        assertThat(waitForLeader().partition().getQueries().getStatus().tombstoneCount())
+                .isZero();
+
+        reinsertSalvagedItems();
+
+        assertThat(waitForLeader().partition().getQueries().getStatus().documentCount())
+                .isZero();
+        assertThat(listConflicts())
+                .map(conflict -> decodeBody(conflict.loserContent()))
+                .containsExactly("unshipped");
+    }
+
+    private void createConflict(Key key) {
+        Runnable healLink = scenario.cutLink();
+        putBody(WEST, key, "loser");
+        putBody(EAST, key, "winner");
+        healLink.run();
+        scenario.waitUntil(
+                () -> listConflicts().stream().map(ConflictRecord::key).anyMatch(key::equals));
+    }
+
+    private void purgeConflicts() {
         Replica leader = waitForLeader();
         leader.process()
                 .deliverInput(
                         group.partition(),
                         _ -> leader.partition().purgeConflicts(ConflictFilter.ALL, Duration.ZERO, _ -> {}));
         scenario.waitUntil(() -> listConflicts().isEmpty());
+    }
 
-        reinsertSalvagedItems();
-
-        assertThat(listConflicts()).as("purged records").isEmpty();
+    private void transferLeaderships(int leadershipCount) {
+        for (int count = 0; count < leadershipCount; count++) {
+            SimulatedNode leader = waitForLeader().node();
+            leader.getProcess().deliverToAllShards(shard -> shard.setDrained(true));
+            scenario.waitUntil(() -> waitForLeader().node() != leader);
+            leader.getProcess().deliverToAllShards(shard -> shard.setDrained(false));
+        }
     }
 
     private NodeDisks copyDisks(SimulatedNode node) {

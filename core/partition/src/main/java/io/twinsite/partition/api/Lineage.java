@@ -2,6 +2,7 @@ package io.twinsite.partition.api;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -16,9 +17,21 @@ public record Lineage(List<Branch> branches) {
 
     /**
      * {@code id} is random. Every local write of the branch arrived after {@code startTimestamp}, and every write of the other
-     * site follows {@code startCheckpoint} in its stream.
+     * site follows {@code startCheckpoint} in its stream. The branch's outbound mutations follow {@code startSequence}, and
+     * its conflict records {@code startConflictSequence}.
      */
-    public record Branch(long id, long startTimestamp, long startCheckpoint) {}
+    public record Branch(
+            long id, long startTimestamp, long startCheckpoint, long startSequence, long startConflictSequence) {
+        /** Returns a branch that no history holds, and that starts no later than this one or {@code other}. */
+        private Branch mergeStarts(Branch other) {
+            return new Branch(
+                    0,
+                    Math.min(startTimestamp, other.startTimestamp),
+                    Math.min(startCheckpoint, other.startCheckpoint),
+                    Math.min(startSequence, other.startSequence),
+                    Math.min(startConflictSequence, other.startConflictSequence));
+        }
+    }
 
     /** A null {@code bytes} stands for a partition without a branch. */
     public static Lineage decode(byte @Nullable [] bytes) {
@@ -26,7 +39,12 @@ public record Lineage(List<Branch> branches) {
             return EMPTY;
         }
         var reader = new ByteReader(bytes);
-        return new Lineage(Stream.generate(() -> new Branch(reader.readLong(), reader.readLong(), reader.readVarLong()))
+        return new Lineage(Stream.generate(() -> new Branch(
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong()))
                 .limit(reader.readCount())
                 .toList());
     }
@@ -38,6 +56,8 @@ public record Lineage(List<Branch> branches) {
             writer.writeLong(branch.id());
             writer.writeLong(branch.startTimestamp());
             writer.writeVarLong(branch.startCheckpoint());
+            writer.writeVarLong(branch.startSequence());
+            writer.writeVarLong(branch.startConflictSequence());
         }
         return writer.toByteArray();
     }
@@ -51,6 +71,33 @@ public record Lineage(List<Branch> branches) {
                 List.copyOf(branches.subList(Math.max(0, branches.size() - maxBranchCount), branches.size())));
     }
 
+    /** Returns the index of the last branch whose {@code startValue} is below {@code value}, or 0. */
+    public int findBranchIndex(ToLongFunction<Branch> startValue, long value) {
+        int index = Math.max(0, branches.size() - 1);
+        while (index > 0 && startValue.applyAsLong(branches.get(index)) >= value) {
+            index--;
+        }
+        return index;
+    }
+
+    /**
+     * Keeps the branch at {@code index} and the {@code latestCount} latest, with one placeholder for those in between. That
+     * decides whether another history holds an item of that branch, however many branches have followed.
+     */
+    public Lineage summarizeBranches(int index, int latestCount) {
+        int latestIndex = branches.size() - latestCount;
+        if (index >= latestIndex) {
+            return retainLatest(latestCount);
+        }
+        var summary = new ArrayList<>(List.of(branches.get(index)));
+        List<Branch> omitted = branches.subList(index + 1, latestIndex);
+        if (!omitted.isEmpty()) {
+            summary.add(omitted.stream().reduce(omitted.getFirst(), Branch::mergeStarts));
+        }
+        summary.addAll(branches.subList(latestIndex, branches.size()));
+        return new Lineage(List.copyOf(summary));
+    }
+
     /**
      * Returns the timestamp up to which this history and {@code other} received the same local writes, or 0 if they share
      * no branch. {@code clockTimestamp} is the present hybrid clock of this history.
@@ -62,6 +109,11 @@ public record Lineage(List<Branch> branches) {
     /** As {@link #findCommonTimestamp}, for the sequences of the other site's writes. */
     public long findCommonCheckpoint(Lineage other, long checkpoint) {
         return findCommonValue(other, Branch::startCheckpoint, checkpoint);
+    }
+
+    /** As {@link #findCommonTimestamp}, for the sequences of conflict records. */
+    public long findCommonConflictSequence(Lineage other, long lastSequence) {
+        return findCommonValue(other, Branch::startConflictSequence, lastSequence);
     }
 
     private long findCommonValue(Lineage other, ToLongFunction<Branch> startValue, long presentValue) {

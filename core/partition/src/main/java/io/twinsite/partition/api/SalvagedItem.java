@@ -25,7 +25,8 @@ public sealed interface SalvagedItem {
                         reader.readLong(),
                         reader.readBoolean(),
                         Lineage.decode(reader.readBytes()));
-            case Conflict.CODE -> new Conflict(ConflictRecord.readFrom(reader));
+            case Conflict.CODE ->
+                new Conflict(ConflictRecord.readFrom(reader), reader.readVarLong(), Lineage.decode(reader.readBytes()));
             default -> throw new MalformedDataException("unknown salvaged item: code=" + code);
         };
     }
@@ -36,7 +37,7 @@ public sealed interface SalvagedItem {
      *
      * @param seenTimestamp the write replaces versions up to this timestamp without a conflict
      * @param hasSuccessor whether a later write of the same replica replaces this one
-     * @param lineage the replica's latest branches, at the time of the write or later
+     * @param lineage the write's branch and the replica's latest ones, at the time of the write or later
      */
     record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, Lineage lineage) implements SalvagedItem {
         private static final int CODE = 1;
@@ -63,10 +64,24 @@ public sealed interface SalvagedItem {
         }
     }
 
-    /** A conflict record with its winner's content. */
-    record Conflict(ConflictRecord conflict) implements SalvagedItem {
+    /**
+     * A conflict record with its winner's content.
+     *
+     * @param sequence the record's positive sequence in the replica's log, or 0 for a record from a backup
+     * @param lineage the branch that added the record
+     */
+    record Conflict(ConflictRecord conflict, long sequence, Lineage lineage) implements SalvagedItem {
         private static final int CODE = 2;
         private static final int METADATA_BYTES = 64;
+
+        /** Creates the item for a record from a backup, which returns even if it was purged. */
+        public Conflict(ConflictRecord conflict) {
+            this(conflict, 0, Lineage.EMPTY);
+        }
+
+        public boolean isFromBackup() {
+            return sequence == 0;
+        }
 
         @Override
         public Key getKey() {
@@ -83,6 +98,8 @@ public sealed interface SalvagedItem {
             var writer = new ByteWriter();
             writer.writeByte(CODE);
             conflict.writeTo(writer);
+            writer.writeVarLong(sequence);
+            writer.writeBytes(lineage.encode());
             return writer.toByteArray();
         }
     }

@@ -2,6 +2,7 @@ package io.twinsite.partition.conflict;
 
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.storage.CorruptionException;
@@ -9,6 +10,7 @@ import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class ConflictSalvage {
     private ConflictSalvage() {}
 
-    /** Decodes a non-empty prefix of {@code rows}. {@code unappliedWinners} finds winner rows that are only in the log. */
+    /**
+     * Decodes a non-empty prefix of {@code rows}. {@code unappliedWinners} finds winner rows that are only in the log, and
+     * {@code lineages} the lineage for a record's sequence.
+     */
     public static List<SalvagedItem> decodeRows(
-            AppliedState state, List<TableRecord> rows, Function<byte[], byte @Nullable []> unappliedWinners) {
+            AppliedState state,
+            List<TableRecord> rows,
+            Function<byte[], byte @Nullable []> unappliedWinners,
+            LongFunction<Lineage> lineages) {
         var records =
                 rows.stream().map(row -> StoredConflict.decode(row.value())).toList();
         try {
-            return decodeRecords(state, records, unappliedWinners);
+            return decodeRecords(state, records, unappliedWinners, lineages);
         } catch (CorruptionException damage) {
             if (records.size() > 1) {
                 throw damage;
@@ -31,13 +39,17 @@ public final class ConflictSalvage {
             var conflict = records.getFirst().conflict();
             var recordWithoutWinner = new StoredConflict(
                     conflict.withContents(conflict.bodyState(), conflict.loserContent(), WinnerContent.UNAVAILABLE),
-                    ConflictReferences.NONE);
-            return decodeRecords(state, List.of(recordWithoutWinner), _ -> null);
+                    new ConflictReferences(
+                            records.getFirst().references().sequence(), ConflictReferences.NO_WINNER_ID));
+            return decodeRecords(state, List.of(recordWithoutWinner), _ -> null, lineages);
         }
     }
 
     private static List<SalvagedItem> decodeRecords(
-            AppliedState state, List<StoredConflict> records, Function<byte[], byte @Nullable []> unappliedWinners) {
+            AppliedState state,
+            List<StoredConflict> records,
+            Function<byte[], byte @Nullable []> unappliedWinners,
+            LongFunction<Lineage> lineages) {
         var decoder = new ConflictDecoder(state);
         var items = new ArrayList<SalvagedItem>();
         var recordsWithoutRepeatedWinners = IntStream.range(0, records.size())
@@ -61,7 +73,12 @@ public final class ConflictSalvage {
             var bodyState = conflict.bodyState() == ConflictRecord.BodyState.PENDING
                     ? ConflictRecord.BodyState.DISCARDED
                     : conflict.bodyState();
-            items.add(new SalvagedItem.Conflict(conflict.withContents(bodyState, conflict.loserContent(), winner)));
+            // A record from cluster version 1 has no sequence, and precedes every branch.
+            long sequence = Math.max(1, records.get(items.size()).references().sequence());
+            items.add(new SalvagedItem.Conflict(
+                    conflict.withContents(bodyState, conflict.loserContent(), winner),
+                    sequence,
+                    lineages.apply(sequence)));
         }
         return items;
     }

@@ -101,6 +101,12 @@ public final class ConflictWriter {
         return state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(key, loserVersion)) != null;
     }
 
+    /** Returns whether a purge may have removed a record that is dated {@code detectedMillis}. */
+    public boolean isInPurgedRange(long detectedMillis) {
+        return PurgedRanges.decodeRanges(state.getRecord(Table.PURGED_RANGES, PurgedRanges.RECORD_KEY)).stream()
+                .anyMatch(range -> range.sinceMillis() <= detectedMillis && detectedMillis < range.untilMillis());
+    }
+
     /** Stores the pending body of a record, unless it was purged. Null {@code loserContent} means discarded. */
     public void completeRecord(Key key, Version loserVersion, @Nullable Content loserContent) {
         byte[] id = ConflictKeys.encodeId(key, loserVersion);

@@ -58,7 +58,7 @@ public final class SalvagedWriteResolver {
         boolean mayBePurged = isRetained && version.timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
         if (latestTimestamp == version.timestamp()
                 || mayBePurged
-                || (isReplaced && (item.hasSuccessor() || isRetained))) {
+                || (isReplaced && (isRetained || (item.hasSuccessor() && !hasLostToOtherSite(item, current))))) {
             return;
         }
         // A write that this history lacks although it is complete up to that time may never have committed.
@@ -68,6 +68,18 @@ public final class SalvagedWriteResolver {
         } else if (!isWinner || !item.hasSuccessor()) {
             recordLoser(write, current.version(), current.vector());
         }
+    }
+
+    /** Returns whether a write that was not retained is older than one of the other site, which never received it. */
+    private boolean hasLostToOtherSite(SalvagedItem.Write item, DocumentMetadata current) {
+        Version version = item.mutation().version();
+        Site peer = version.site().getPeer();
+        boolean mayBeShipped = version.timestamp() > state.getValue(HeaderField.RETAINED_TIMESTAMP)
+                && version.timestamp() <= state.getValue(HeaderField.RETURNED_TIMESTAMP);
+        // Without a lineage, the write may be retained after all.
+        return !mayBeShipped
+                && !item.lineage().branches().isEmpty()
+                && new Version(current.vector().getEntry(peer), peer).isNewerThan(version);
     }
 
     private void applyWrite(SalvagedItem.Write item, DocumentMetadata current, boolean hasSeenCurrent) {

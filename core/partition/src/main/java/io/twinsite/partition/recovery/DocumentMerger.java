@@ -1,5 +1,6 @@
 package io.twinsite.partition.recovery;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Mutation;
@@ -41,6 +42,7 @@ public final class DocumentMerger {
             return;
         }
         raiseVerdictFloor(entry);
+        raiseReturnedTimestamp(entry, current);
         if (wasPurged(entry, current)) {
             if (!merge.hasRecoveryState(RecoveryState.ASSISTING)
                     && state.getValue(HeaderField.HISTORY_LOSS_MILLIS) != 0) {
@@ -78,6 +80,7 @@ public final class DocumentMerger {
     /** Applies an entry during a rebuild. The sender has resolved every local write, so the entry is its whole state. */
     public void copyDocument(Mutation entry, DocumentMetadata current) {
         raiseVerdictFloor(entry);
+        raiseReturnedTimestamp(entry, current);
         if (entry.kind() == Mutation.Kind.PURGE) {
             state.raiseValue(HeaderField.PURGE_FLOOR, entry.version().timestamp());
             if (!current.version().equals(Version.NONE)) {
@@ -132,6 +135,15 @@ public final class DocumentMerger {
             var peer = state.getContext().getSite().getPeer();
             VerdictFloors.raiseFloor(
                     state, entry.key(), new Version(entry.vector().getEntry(peer), peer));
+        }
+    }
+
+    private void raiseReturnedTimestamp(Mutation entry, DocumentMetadata current) {
+        var site = state.getContext().getSite();
+        if (entry.vector().getEntry(site) > current.vector().getEntry(site)
+                && !merge.isIntactSide()
+                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            state.raiseValue(HeaderField.RETURNED_TIMESTAMP, entry.vector().getEntry(site));
         }
     }
 

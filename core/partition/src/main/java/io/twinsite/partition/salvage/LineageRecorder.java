@@ -6,25 +6,25 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains a leader's {@link Lineage}. Every leadership starts a branch: it may run on restored disks, or a forced
  * recovery may later keep the uncommitted entries of the leader that it deposed.
  */
 public final class LineageRecorder {
-    /** The key in {@link Table#REPLACED_STREAMS}, whose other keys have 8 bytes. */
-    static final byte[] RECORD_KEY = {0};
-
-    private static final int MAX_BRANCH_COUNT = 128;
     private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final LeaderState state;
-    private Lineage lineage;
+    private Lineage latestPage;
+
+    /** The branches of all pages, which only a reinsertion reads. */
+    private @Nullable Lineage wholeLineage;
 
     /** Must be created before the leadership's first write. */
     public LineageRecorder(LeaderState state) {
         this.state = state;
-        this.lineage = Lineage.decode(state.getRecord(Table.REPLACED_STREAMS, RECORD_KEY));
+        this.latestPage = Lineage.decode(state.getRecord(Table.REPLACED_STREAMS, LineagePages.LATEST_PAGE_KEY));
         startLeadershipBranch();
     }
 
@@ -32,20 +32,36 @@ public final class LineageRecorder {
     public void startBranch(long startTimestamp) {
         if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
             var branch = new Lineage.Branch(
-                    state.getContext().getRandom().nextLong(), startTimestamp, state.getValue(HeaderField.CHECKPOINT));
-            lineage = lineage.withBranch(branch).retainLatest(MAX_BRANCH_COUNT);
-            state.putRecord(Table.REPLACED_STREAMS, RECORD_KEY, lineage.encode());
+                    state.getContext().getRandom().nextLong(),
+                    startTimestamp,
+                    state.getValue(HeaderField.CHECKPOINT),
+                    state.getValue(HeaderField.LAST_SEQUENCE),
+                    state.getValue(HeaderField.CONFLICTS_LOST));
+            latestPage = LineagePages.appendBranch(state, latestPage, branch);
+            wholeLineage = null;
         }
     }
 
     /** Returns the timestamp up to which this history holds every write of a replica with {@code discardedLineage}. */
     long findRetainedTimestamp(Lineage discardedLineage) {
-        return lineage.findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
+        return loadLineage().findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
     }
 
     /** Returns the sequence up to which this history and {@code discardedLineage} received the same stream. */
     long findRetainedCheckpoint(Lineage discardedLineage) {
-        return lineage.findCommonCheckpoint(discardedLineage, state.getValue(HeaderField.CHECKPOINT));
+        return loadLineage().findCommonCheckpoint(discardedLineage, state.getValue(HeaderField.CHECKPOINT));
+    }
+
+    /** Returns the sequence up to which this history and {@code discardedLineage} added the same conflict records. */
+    long findRetainedConflictSequence(Lineage discardedLineage) {
+        return loadLineage().findCommonConflictSequence(discardedLineage, state.getValue(HeaderField.CONFLICTS_LOST));
+    }
+
+    private Lineage loadLineage() {
+        if (wholeLineage == null) {
+            wholeLineage = LineagePages.readLineage(key -> state.getRecord(Table.REPLACED_STREAMS, key));
+        }
+        return wholeLineage;
     }
 
     // Histories without a common branch prove nothing, because they may have diverged before cluster version 3.

@@ -1,6 +1,8 @@
 package io.twinsite.partition.salvage;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Version;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.conflict.ConflictWriter;
@@ -26,6 +28,7 @@ public final class SalvageReinserter {
     private final LockManager locks;
     private final ConflictWriter conflicts;
     private final SalvagedWriteResolver resolver;
+    private final ResolvedItems resolvedItems;
 
     /** The inherited queues may hold writes that a discarded replica's queues held too. */
     private final BooleanSupplier areInheritedQueuesDrained;
@@ -45,6 +48,7 @@ public final class SalvageReinserter {
         this.locks = locks;
         this.conflicts = conflicts;
         this.resolver = resolver;
+        this.resolvedItems = new ResolvedItems(state);
         this.areInheritedQueuesDrained = locks.watchQueuedEntries();
     }
 
@@ -99,17 +103,39 @@ public final class SalvageReinserter {
 
     private void reinsertItem(SalvagedItem item) {
         switch (item) {
-            case SalvagedItem.Write write ->
-                resolver.resolveWrite(
-                        write,
-                        lineage.findRetainedTimestamp(write.lineage()),
-                        lineage.findRetainedCheckpoint(write.lineage()));
-            case SalvagedItem.Conflict(var conflict) -> {
-                state.raiseValue(
-                        HeaderField.REINSERTED_TIMESTAMP,
-                        conflict.loserVersion().timestamp());
-                conflicts.reinsertRecord(conflict);
-            }
+            case SalvagedItem.Conflict record when record.isFromBackup() -> insertRecord(record.conflict());
+            case SalvagedItem _ when resolvedItems.containsItem(item) -> {}
+            case SalvagedItem.Write write -> reinsertWrite(write);
+            case SalvagedItem.Conflict record -> reinsertConflict(record);
         }
+    }
+
+    private void reinsertWrite(SalvagedItem.Write write) {
+        long retainedTimestamp = lineage.findRetainedTimestamp(write.lineage());
+        Version version = write.mutation().version();
+        resolver.resolveWrite(write, retainedTimestamp, lineage.findRetainedCheckpoint(write.lineage()));
+        if ((version.site() == state.getContext().getSite() && version.timestamp() > retainedTimestamp)
+                || conflicts.hasRecord(write.getKey(), version)) {
+            resolvedItems.addItem(write);
+        }
+    }
+
+    private void reinsertConflict(SalvagedItem.Conflict item) {
+        ConflictRecord conflict = item.conflict();
+        boolean isRetained = item.sequence() <= lineage.findRetainedConflictSequence(item.lineage());
+        if (isRetained && conflicts.hasRecord(conflict.key(), conflict.loserVersion())) {
+            // The item may hold a body that the log lacks.
+            insertRecord(conflict);
+        } else if (!isRetained || !conflicts.isInPurgedRange(conflict.detectedMillis())) {
+            // Outside the purged ranges, only damage can have removed a retained record.
+            insertRecord(conflict);
+            resolvedItems.addItem(item);
+        }
+    }
+
+    private void insertRecord(ConflictRecord conflict) {
+        state.raiseValue(
+                HeaderField.REINSERTED_TIMESTAMP, conflict.loserVersion().timestamp());
+        conflicts.reinsertRecord(conflict);
     }
 }

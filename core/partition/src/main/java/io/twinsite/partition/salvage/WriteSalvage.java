@@ -1,7 +1,6 @@
 package io.twinsite.partition.salvage;
 
 import io.twinsite.model.Mutation;
-import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.partition.conflict.ConflictSalvage;
@@ -31,9 +30,6 @@ public final class WriteSalvage implements Salvage {
     private static final int BATCH_BYTES = 64 << 10;
     private static final int MAX_READS_PER_CALL = 16;
 
-    /** Each saved write carries this many branches. */
-    private static final int MAX_BRANCH_COUNT = 32;
-
     private final AppliedState state;
     private final SalvageStore store;
     private final MutationLog backlog;
@@ -43,8 +39,7 @@ public final class WriteSalvage implements Salvage {
     private final TableSalvage queues;
     private final TableSalvage conflicts;
     private final TableSalvage winners;
-    private Lineage lineage = Lineage.EMPTY;
-    private boolean isStoredLineageRead;
+    private final ReplicaLineage lineage;
     private long nextSequence;
     private long shippedSequence;
     private long firstUnreadableSequence = Long.MAX_VALUE;
@@ -57,6 +52,7 @@ public final class WriteSalvage implements Salvage {
     public WriteSalvage(AppliedState state, SalvageStore store) {
         this.state = state;
         this.store = store;
+        this.lineage = new ReplicaLineage(state);
         this.queues = new TableSalvage(state, Table.QUEUES);
         this.conflicts = new TableSalvage(state, Table.CONFLICTS);
         this.winners = new TableSalvage(state, Table.CONFLICT_WINNERS);
@@ -81,7 +77,7 @@ public final class WriteSalvage implements Salvage {
 
     @Override
     public boolean prepareForEntry() {
-        if (!isStoredLineageRead && !tryReadStoredLineage()) {
+        if (!lineage.tryReadStoredPages(loads)) {
             return false;
         }
         for (int readCount = 0; canRead(readCount); readCount++) {
@@ -98,8 +94,7 @@ public final class WriteSalvage implements Salvage {
     public void saveEntry(byte @Nullable [] payload) {
         if (payload == null || !fragments.canAssemble(payload)) {
             unreadableCount++;
-            // The entry may have started a branch.
-            lineage = Lineage.EMPTY;
+            lineage.clearBranches();
             return;
         }
         byte[] entry = fragments.assembleEntry(payload);
@@ -109,7 +104,7 @@ public final class WriteSalvage implements Salvage {
         }
         List<Effect> effects = EntryCodec.readEffects(entry);
         effects.forEach(this::registerDictionary);
-        effects.forEach(this::updateLineage);
+        effects.forEach(lineage::applyEffect);
         List.of(queues, conflicts, winners).forEach(table -> effects.forEach(table::applyEffect));
         saveWrites(effects.stream()
                 .filter(Effect.LocalWrite.class::isInstance)
@@ -141,34 +136,6 @@ public final class WriteSalvage implements Salvage {
         return completion.state() == Future.State.SUCCESS;
     }
 
-    private boolean tryReadStoredLineage() {
-        try {
-            Lineage storedLineage = loads.tryRead(
-                    state.getContext().getStorage(),
-                    () -> decodeLineage(state.getTable(Table.REPLACED_STREAMS).getRecord(LineageRecorder.RECORD_KEY)));
-            if (storedLineage == null) {
-                return false;
-            }
-            lineage = storedLineage;
-        } catch (CorruptionException _) {
-            // Without a lineage no write counts as retained, which can only add conflict records.
-        }
-        isStoredLineageRead = true;
-        return true;
-    }
-
-    private void updateLineage(Effect effect) {
-        if (effect instanceof Effect.SetRecord record
-                && record.tableId() == Table.REPLACED_STREAMS.getId()
-                && Arrays.equals(record.key(), LineageRecorder.RECORD_KEY)) {
-            lineage = decodeLineage(record.value());
-        }
-    }
-
-    private static Lineage decodeLineage(byte @Nullable [] value) {
-        return Lineage.decode(value).retainLatest(MAX_BRANCH_COUNT);
-    }
-
     private void setHasSlot(boolean needsSlot) {
         if (needsSlot && !hasSlot) {
             state.getContext().getSalvageSlots().acquire(1);
@@ -184,7 +151,9 @@ public final class WriteSalvage implements Salvage {
             saveItems(
                     queues.isComplete()
                             ? conflicts.readItems(
-                                    loads, rows -> ConflictSalvage.decodeRows(state, rows, winners::findUnappliedValue))
+                                    loads,
+                                    rows -> ConflictSalvage.decodeRows(
+                                            state, rows, winners::findUnappliedValue, lineage::summarizeForConflict))
                             : queues.readItems(
                                     loads,
                                     rows -> rows.stream()
@@ -204,7 +173,8 @@ public final class WriteSalvage implements Salvage {
 
     private SalvagedItem decodeQueueRow(TableRecord row) {
         var write = QueueSalvage.decodeRow(row, state.getContext().getSite());
-        return new SalvagedItem.Write(decodeBody(write), write.version().timestamp(), false, lineage);
+        return new SalvagedItem.Write(
+                decodeBody(write), write.version().timestamp(), false, lineage.summarizeForQueuedWrite());
     }
 
     private void saveBacklogBatch() {
@@ -247,7 +217,8 @@ public final class WriteSalvage implements Salvage {
 
     private void saveWrites(List<Mutation> writes) {
         saveItems(writes.stream()
-                .<SalvagedItem>map(write -> new SalvagedItem.Write(decodeBody(write), 0, false, lineage))
+                .<SalvagedItem>map(write -> new SalvagedItem.Write(
+                        decodeBody(write), 0, false, lineage.summarizeForWrite(write.sequence())))
                 .toList());
     }
 

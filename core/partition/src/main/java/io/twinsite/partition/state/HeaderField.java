@@ -158,7 +158,10 @@ public sealed interface HeaderField {
     /** Whether the partition has had an import, so that its target stores every branch. From cluster version 3. */
     Flag HAS_IMPORTS = new Flag(53);
 
-    int FIELD_COUNT = 54;
+    /** The latest of this site's forgotten writes that the other site had received. From cluster version 3. */
+    Timestamp RETURNED_TIMESTAMP = new Timestamp(54);
+
+    int FIELD_COUNT = 55;
 
     int index();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.conflict.ConflictSalvage;
 import io.twinsite.partition.state.AppliedState;
@@ -72,7 +73,8 @@ class TableSalvageTest {
         var loads = new PendingLoads();
         var items = new ArrayList<SalvagedItem>();
         for (int readCount = 0; readCount < 100 && !salvage.isComplete(); readCount++) {
-            items.addAll(salvage.readItems(loads, rows -> ConflictSalvage.decodeRows(state, rows, _ -> null)));
+            items.addAll(salvage.readItems(
+                    loads, rows -> ConflictSalvage.decodeRows(state, rows, _ -> null, _ -> Lineage.EMPTY)));
         }
         assertThat(salvage.isComplete()).isTrue();
         return items.stream()
