@@ -180,10 +180,11 @@ final class Election {
         boolean hasJustBootstrapped = replica.getDiskState() == DiskState.BOOTSTRAPPING
                 && replica.log.getRecoveredIndex() < replica.log.getLastIndex();
         boolean mayRepeatTerms = mayFollowRestart && !hasJustBootstrapped;
-        replica.setTerm(
-                mayRepeatTerms
-                        ? RecoveryEpochs.createTermAfterRestart(replica.getTerm(), wallSeconds)
-                        : replica.getTerm() + 1);
+        long minTerm = mayRepeatTerms
+                ? RecoveryEpochs.createTermAfterRestart(replica.getTerm(), wallSeconds)
+                : replica.getTerm() + 1;
+        replica.setTerm(RecoveryEpochs.selectTerm(
+                replica.log.getLastPosition().term(), minTerm, mayRepeatTerms && recovery.isLastTermEnded()));
         recordVote();
         requestVotes(Phase.VOTE);
     }

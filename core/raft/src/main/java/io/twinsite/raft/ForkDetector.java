@@ -1,10 +1,14 @@
 package io.twinsite.raft;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds the terms whose logs contradict this replica's committed entries. Several old disks can fork a group without
  * changing its history ID. The branches have different terms, because of {@link RecoveryEpochs#createTermAfterRestart}.
+ *
+ * <p>An entry that is not known to be committed counts too if no replica reported it after a restart, because another disk
+ * has then reported in place of this one.
  */
 final class ForkDetector {
     private final Replica replica;
@@ -12,6 +16,9 @@ final class ForkDetector {
 
     /** The highest term whose leader's log is known to contradict a local committed entry, or 0. */
     private long forkedTerm;
+
+    /** {@link TermBoundaries#findOldestListedTerm} of the latest report. */
+    private long oldestReportedTerm;
 
     ForkDetector(Replica replica) {
         this.replica = replica;
@@ -33,39 +40,72 @@ final class ForkDetector {
         }
     }
 
+    /** As {@link #checkPositions}, for {@link TermBoundaries#listPositions}. */
+    void checkBoundaries(List<LogPosition> positions) {
+        oldestReportedTerm = TermBoundaries.findOldestListedTerm(positions);
+        checkPositions(positions);
+    }
+
     /** Returns whether {@code term} belongs to another branch, and follows every local committed entry. */
     boolean isTermOfLaterBranch(long term) {
         return term == forkedTerm
                 && term > log.getPosition(replica.getLastCommittedLogIndex()).term();
     }
 
-    /** Returns whether another branch is known to have a term that follows every local committed entry. */
+    /** Returns whether another branch may have a term that follows every local committed entry. */
     boolean hasLaterBranch() {
-        return isTermOfLaterBranch(forkedTerm);
+        return isTermOfLaterBranch(forkedTerm) || isUnverifiable(oldestReportedTerm);
     }
 
     void forgetFork() {
         forkedTerm = 0;
+        oldestReportedTerm = 0;
     }
 
     private boolean contradictsMessage(Message.FromLeader message) {
         if (message instanceof Message.Append append) {
             long index = append.previous().index();
-            long overlapCount = Math.min(append.entries().size(), replica.getLastCommittedLogIndex() - index);
+            long overlapCount = Math.min(append.entries().size(), log.getLastIndex() - index);
+            LogPosition previous = append.previous();
             for (int offset = 0; offset < overlapCount; offset++) {
-                if (contradictsEntry(append.entries().get(offset).term(), index + offset + 1)) {
+                var position = new LogPosition(append.entries().get(offset).term(), previous.index() + 1);
+                if (contradictsEntry(position.term(), position.index()) || continuesEndedTerm(previous, position)) {
                     return true;
                 }
+                previous = position;
             }
             return contradictsEntry(append.previous().term(), index);
         }
         return message instanceof Message.SnapshotOffer offer
                 && (contradictsEntry(offer.position().term(), offer.position().index())
-                        || contradictsPositions(offer.boundaries()));
+                        || contradictsPositions(offer.boundaries())
+                        || isUnverifiable(TermBoundaries.findOldestListedTerm(offer.boundaries())));
     }
 
     private boolean contradictsPositions(List<LogPosition> positions) {
-        return positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()));
+        return positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()))
+                || IntStream.range(1, positions.size())
+                        .anyMatch(index -> continuesEndedTerm(positions.get(index), positions.get(index - 1)));
+    }
+
+    /** Returns whether the local log continues the term of {@code previous}, although {@code next} ends it there. */
+    private boolean continuesEndedTerm(LogPosition previous, LogPosition next) {
+        // The leaders of earlier releases skip to any term.
+        return replica.shard.host.isVersion3Active()
+                && next.index() == previous.index() + 1
+                && RecoveryEpochs.endsPreviousTerm(previous.term(), next.term())
+                && next.index() > log.getBaseIndex()
+                && log.hasEntry(previous.term(), next.index());
+    }
+
+    /**
+     * Returns whether a fork may precede another log's boundaries. That counts only if the data is about to be replaced
+     * without log matching. An uninitialized replica is copying its leader, and would discard each partial copy.
+     */
+    private boolean isUnverifiable(long oldestListedTerm) {
+        return replica.hasData()
+                && replica.getDiskState() != DiskState.UNINITIALIZED
+                && log.getPosition(replica.getLastCommittedLogIndex()).term() < oldestListedTerm;
     }
 
     // Terms never decrease along a log.

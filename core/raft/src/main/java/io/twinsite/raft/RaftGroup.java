@@ -307,6 +307,7 @@ final class RaftGroup implements ReplicatedLog {
             }
         }
         follower.flush();
+        replica.saveFirstCommitOfTerm();
         replica.log.watchDurability(progressListener);
     }
 
@@ -386,7 +387,7 @@ final class RaftGroup implements ReplicatedLog {
             }
             case ReportRequest() -> onReportRequest(sender);
             case Report report -> onReport(sender, report);
-            case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkPositions(positions);
+            case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkBoundaries(positions);
             case Message.RetainedLog _ -> {}
             case AdmittedProcesses processes -> replica.mergeAdmittedProcesses(processes);
             case Message.EntryRequest request -> learnerEntries.onRequest(sender, request);

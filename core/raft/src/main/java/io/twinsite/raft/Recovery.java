@@ -25,7 +25,9 @@ final class Recovery {
     private final RaftContext shard;
     private final BooleanSupplier isAuthoritative;
     private final long discoveryDeadlineMillis;
+    private final LogPosition bootLogEnd;
     private boolean isRecovering = true;
+    private boolean isBootTermEnded;
     private long nextRequestMillis;
 
     /** The highest term in which this replica may have voted before its boot. */
@@ -42,6 +44,7 @@ final class Recovery {
         this.shard = replica.shard;
         this.discoveryDeadlineMillis =
                 shard.getNowMillis() + (long) DISCOVERY_TIMEOUT_COUNT * shard.settings.electionTimeoutMillis();
+        this.bootLogEnd = replica.log.getLastPosition();
         this.forks = new ForkDetector(replica);
         this.reports = new ReportTable(replica);
         this.isAuthoritative = isAuthoritative;
@@ -53,6 +56,14 @@ final class Recovery {
 
     boolean permitsVote(long term, LogPosition candidateLast) {
         return !isRecovering && term > termFloor && !logFloor.isAfter(candidateLast);
+    }
+
+    /**
+     * Returns whether all replicas have reported that the term of the last local entry ended with that entry. The entry
+     * precedes the boot, so its leader's report follows that leader's election.
+     */
+    boolean isLastTermEnded() {
+        return isBootTermEnded && bootLogEnd.equals(replica.log.getLastPosition());
     }
 
     /** Ends recovery without a log floor, because the local log is known to be complete. */
@@ -157,9 +168,10 @@ final class Recovery {
     void onReport(int senderId, long historyId, Report report) {
         SortedSet<Integer> previouslyRequired = reports.findRequiredNodes();
         reports.putReport(senderId, historyId, report);
-        // One disk holds a history's first entry until the first election. If it is lost, the group must still be
+        // One disk may hold a history's first entry until another commits. If it is lost, the group must still be
         // empty.
-        boolean isFirstBoot = report.diskState() == DiskState.BOOTSTRAPPING
+        boolean isFirstBoot = (report.diskState() == DiskState.BOOTSTRAPPING
+                        || report.memberships().committed().position().index() == 1)
                 && RecoveryEpochs.getEpoch(replica.getTerm()) == 0
                 && replica.getMemberships().isKnown();
         if (!isFirstBoot && !replica.isForeignHistory(historyId) && isOfCurrentEpoch(report.memberships())) {
@@ -176,6 +188,7 @@ final class Recovery {
         if (!missingNodes.isEmpty() || !isOfCurrentEpoch(replica.getMemberships())) {
             return;
         }
+        isBootTermEnded = reports.haveAllStoppedAt(bootLogEnd);
         LogPosition floor = reports.computeLogFloor();
         if (isRecovering && canRecoverByReports()) {
             endRecovery(floor);

@@ -66,6 +66,20 @@ public final class RecoveryEpochs {
         return canSkip ? minTerm + WALL_OFFSET_SECONDS - leadSeconds : minTerm;
     }
 
+    /**
+     * Returns whether an entry of {@code term} that directly follows one of {@code previousTerm} states that no replica
+     * held a later entry of {@code previousTerm} at its election. A skip to an even term states that, so that the statement
+     * travels with the entries and the {@link TermBoundaries}.
+     */
+    static boolean endsPreviousTerm(long previousTerm, long term) {
+        return term - previousTerm >= MIN_RESTART_STEP && term % 2 == 0 && isSameEpoch(previousTerm, term);
+    }
+
+    /** Returns the lowest term from {@code minTerm} for which {@link #endsPreviousTerm} returns {@code isEnded}. */
+    static long selectTerm(long previousTerm, long minTerm, boolean isEnded) {
+        return endsPreviousTerm(previousTerm, minTerm) == isEnded ? minTerm : minTerm + 1;
+    }
+
     static long getEpoch(long term) {
         return term >>> ELECTION_COUNTER_BITS;
     }

@@ -431,6 +431,14 @@ final class Replica {
         }
     }
 
+    /** Stores a term's first commit at once, because only its later entries are covered by {@link RecoveryEpochs#endsPreviousTerm}. */
+    void saveFirstCommitOfTerm() {
+        if (memberships.committed().position().term() < term
+                && log.getPosition(commitIndex).term() == term) {
+            saveCommitPosition();
+        }
+    }
+
     boolean hasApplicableEntries() {
         return canApplyThrough(log.getDurableIndex());
     }

@@ -66,6 +66,13 @@ final class ReportTable {
                 .orElse(LogPosition.ZERO);
     }
 
+    /** Returns whether no reporter leads, or holds an entry after {@code position}. */
+    boolean haveAllStoppedAt(LogPosition position) {
+        return streamOwnHistory()
+                .map(Entry::report)
+                .noneMatch(report -> report.isAuthoritative() || report.last().isAfter(position));
+    }
+
     /** Returns whether an initialized voter has reported a log that the local log can extend. */
     boolean hasVoterBehindLog() {
         return streamOwnHistory()

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  */
 final class TermBoundaries {
     /** Bounds the state record, which a busy group rewrites in every election timeout. */
-    private static final int MAX_POSITION_COUNT = 64;
+    private static final int MAX_POSITION_COUNT = 128;
 
     private TermBoundaries() {}
 
@@ -41,6 +41,11 @@ final class TermBoundaries {
         }
         positions.addAll(retainThrough(replica.getSavedTermStarts(), log.getBaseIndex()));
         return positions.stream().limit(MAX_POSITION_COUNT).toList();
+    }
+
+    /** Returns the term before which the skips of {@code positions} may be incomplete, or 0. */
+    static long findOldestListedTerm(List<LogPosition> positions) {
+        return positions.size() >= MAX_POSITION_COUNT ? positions.getLast().term() : 0;
     }
 
     /** Returns the pairs of {@code boundaries} whose later entry is at most at {@code index}. */

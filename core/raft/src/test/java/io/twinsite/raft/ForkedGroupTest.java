@@ -138,20 +138,86 @@ class ForkedGroupTest {
         assertSalvageAfterRestarts(20);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {40, 100})
+    void salvagesReplacedReplicasThatPrecedeAllTermBoundaries(int restartCount) {
+        assertSalvageAfterRestarts(restartCount);
+    }
+
     @Test
-    @ExpectedFailure(messagePattern = "salvaged replicas")
-    void salvagesReplacedReplicasThatPrecedeAllTermBoundaries() {
-        assertSalvageAfterRestarts(40);
+    void salvagesMemberThatPrecedesAllTermBoundaries() {
+        Disk abandonedDisk = abandonBranch();
+        restartRepeatedly(100);
+        initialNodes.forEach(node -> node.compactLogs(true));
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void salvagesNoReplicaThatCopiesLogBeforeAllTermBoundaries(boolean isEmpty) {
+        commitAndFlush(1);
+        Disk disk = isEmpty ? Disk.createEmpty() : cluster.getNode(3).copyDisk();
+        restartRepeatedly(100);
+
+        returnAbandonedDisk(disk);
+
+        assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void salvagesForkedEntriesBeyondStoredCommitPosition(boolean hasElection, boolean isCompacted) {
+        commitAndFlush(1);
+        cluster.loop.advanceTime(1_000);
+        List<Disk> copies = copyInitialDisks();
+        if (hasElection) {
+            cluster.getNode(1).killProcess();
+        }
+        cluster.commitValues(GROUP, 1);
+        Disk abandonedDisk = cluster.getNode(3).copyDisk();
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(20);
+        if (isCompacted) {
+            initialNodes.forEach(node -> node.compactLogs(true));
+        }
+        cluster.getNode(3).isOnAbandonedBranch = true;
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void salvagesNoUncommittedEntriesOfLeaderThatWasReplacedBeforeRestart() {
+        commitAndFlush(1);
+        int leaderId = cluster.findLeaderId(GROUP);
+        cluster.network.isolateNode(leaderId);
+        assertThat(cluster.tryProposeValue(GROUP)).isPositive();
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+
+        restartNodes(initialNodes, copyInitialDisks());
+        cluster.network.healLinks();
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
+    private void restartRepeatedly(int restartCount) {
+        for (int count = 0; count < restartCount; count++) {
+            restartNodes(initialNodes, copyInitialDisks());
+            commitAndFlush(1);
+        }
     }
 
     private void assertSalvageAfterRestarts(int restartCount) {
         startObsoleteGroup();
         cluster.invariants.clearHistory();
         commitAndFlush(100);
-        for (int count = 0; count < restartCount; count++) {
-            restartNodes(initialNodes, copyInitialDisks());
-            commitAndFlush(1);
-        }
+        restartRepeatedly(restartCount);
 
         addedNodes.forEach(SimulatedNode::startProcess);
 

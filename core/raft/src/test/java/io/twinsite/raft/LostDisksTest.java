@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.SimulatedNode.Disk;
-import io.twinsite.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -152,13 +151,13 @@ class LostDisksTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s)blocked cause after the loss.*LOG_INCOMPLETE")
     void completesFirstBootIfOnlyCopyOfFirstEntryIsLostDuringFirstVote() {
         SimulatedCluster newCluster = loseFirstEntryDuringFirstVote();
 
         assertThat(newCluster.getStatus(1, GROUP).blockedCause())
                 .as("blocked cause after the loss")
                 .isEqualTo(BlockedCause.NONE);
+        assertThat(newCluster.commitValues(GROUP, 1)).isPositive();
     }
 
     @Test

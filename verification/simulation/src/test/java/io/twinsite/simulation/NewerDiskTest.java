@@ -8,7 +8,6 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,6 @@ class NewerDiskTest {
     private final SimulatedCluster cluster = scenario.getCluster();
 
     @Test
-    @ExpectedFailure(messagePattern = "salvaged writes")
     void salvagesAcknowledgedWriteBeyondStoredCommitIndex() {
         var scheduler = cluster.getScheduler();
         List<SimulatedNode> nodes = cluster.getNodes(EAST);
