@@ -338,7 +338,7 @@ final class RaftGroup implements ReplicatedLog {
             return;
         }
         leaveRoles();
-        replica.recordRetainedLog(!replica.isDamaged());
+        replica.recordRetainedLog();
         if (replica.isDamaged()) {
             salvage.saveWrites(() -> lossAcceptance.acceptLoss(() -> startEpoch(membership)));
         } else {
@@ -468,6 +468,8 @@ final class RaftGroup implements ReplicatedLog {
         boolean isRemoval = mayDeclareRemoval && isExcluded && !isMember();
         if (isRemoval && recovery.forks.hasLaterBranch()) {
             resetReplica(() -> {});
+        } else if (isRemoval && replica.hasLogOfEarlierEpoch()) {
+            resetReplica(() -> {}, /* isRetainedBySurvivor= */ true);
         } else if (isRemoval) {
             forgetLeader(0);
             discardData();
@@ -538,11 +540,18 @@ final class RaftGroup implements ReplicatedLog {
         election.abandonCampaign();
         if (RecoveryEpochs.isSameEpoch(term, replica.getTerm())) {
             replica.setTerm(term);
+            return;
+        }
+        boolean isRetained = message instanceof Message.RetainedLog(LogPosition last) && replica.isContainedIn(last);
+        if (isRetained && hasStableState() && replica.isLogIntact()) {
+            // The survivor's disk would otherwise hold the only copy of the conflict log until the rebuild ends.
+            forcedMembership = null;
+            recovery.restartRecovery();
+            markHistoryUnconfirmed();
+            replica.setTerm(term);
         } else {
             // A forced recovery elsewhere may have dropped entries that this replica has applied.
-            resetReplica(
-                    () -> replica.setTerm(term),
-                    message instanceof Message.RetainedLog(LogPosition last) && replica.isContainedIn(last));
+            resetReplica(() -> replica.setTerm(term), isRetained);
         }
     }
 

@@ -95,7 +95,7 @@ final class Recovery {
         checkedProcesses = processes;
     }
 
-    private void restartRecovery() {
+    void restartRecovery() {
         isRecovering = true;
         reports.clearReports();
         expediteRequests();

@@ -300,11 +300,20 @@ final class Replica {
         }
     }
 
-    /** Call before each forced recovery. {@code isIntact} is false if that recovery accepts a loss. */
-    void recordRetainedLog(boolean isIntact) {
-        boolean isWholeLogKept = isIntact && appliedIndex <= log.getLastIndex() && !lacksEntry();
+    /** Returns whether the state machine is known to follow from the log, and can apply all its other entries. */
+    boolean isLogIntact() {
+        return !isDamaged() && !lacksEntry() && appliedIndex <= getLastCommittedLogIndex();
+    }
+
+    /** Returns whether the log has been kept through a forced recovery, and has no entry of its epoch yet. */
+    boolean hasLogOfEarlierEpoch() {
+        return hasData() && !RecoveryEpochs.isSameEpoch(log.getLastPosition().term(), term);
+    }
+
+    /** Call before each forced recovery. */
+    void recordRetainedLog() {
         retainedLog =
-                isWholeLogKept && shard.host.isVersion3Active() ? new Message.RetainedLog(log.getLastPosition()) : null;
+                isLogIntact() && shard.host.isVersion3Active() ? new Message.RetainedLog(log.getLastPosition()) : null;
     }
 
     /** Returns whether a log that ends at {@code otherLast} holds every entry that this replica has stored or applied. */

@@ -87,7 +87,13 @@ class LostDisksTest {
         cluster.loop.advanceTime(100);
         nodeB.minSyncMillis = 50;
         nodeB.maxSyncMillis = 50;
+        // A survivor that has restarted no longer announces its log, so the other replica must discard its data.
+        cluster.network.isolateNode(nodeA.nodeId);
         nodeA.raft.forceRecovery(GROUP, SimulatedCluster.INITIAL_VOTERS);
+        cluster.loop.advanceTime(100);
+        restartWithDisk(nodeA, nodeA.copyDisk());
+        cluster.network.healLinks();
+        cluster.network.isolateNode(nodeC.nodeId);
         cluster.waitUntil(() -> cluster.getStatus(nodeB.nodeId, GROUP).lastIndex() == 0);
 
         nodeB.flushEngine();
@@ -168,6 +174,23 @@ class LostDisksTest {
 
         newCluster.waitUntilConverged();
         assertThat(newCluster.commitValues(GROUP, 1)).isPositive();
+    }
+
+    @Test
+    void keepsEntriesOfSecondSurvivorIfSourceOfForcedRecoveryIsLost() {
+        long value = cluster.commitValues(GROUP, 10);
+        cluster.waitUntilConverged();
+        nodeC.killProcess();
+        cluster.network.dropFilter = message -> message instanceof Message.FromLeader;
+        nodeA.raft.forceRecovery(GROUP, List.of(nodeA.nodeId, nodeB.nodeId));
+        cluster.loop.advanceTime(OBSERVATION_MILLIS);
+        nodeA.killProcess();
+        cluster.network.clearFaults();
+
+        nodeB.raft.forceRecovery(GROUP, List.of(nodeB.nodeId));
+
+        cluster.commitValues(GROUP, 1);
+        assertThat(cluster.getValues(nodeB.nodeId, GROUP)).contains(value);
     }
 
     @Test
