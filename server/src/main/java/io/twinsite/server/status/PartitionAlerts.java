@@ -28,6 +28,11 @@ final class PartitionAlerts {
                 "partitions started empty, and refuse requests until they have the documents of "
                         + site.getSite().getPeer().getName(),
                 site.listWaitingPartitions());
+        alerts.addPartitionAlert(
+                Cause.PARTITION_WAITING,
+                "partitions have lost recent writes, and refuse reads until they have a leader at "
+                        + site.getSite().getPeer().getName(),
+                site.listPartitionsAwaitingPeerLeader());
         for (NodeReport node : site.getNodeReports()) {
             int replicaCount = node.toNodeStatus().recoveringReplicaCount();
             if (replicaCount > 0) {

@@ -43,6 +43,7 @@ public record ShardReport(
      *
      * @param awaitingPeer see {@link Partition#isAwaitingPeer}
      * @param servingAlone whether it has not reached the other site since {@code site serve-empty}
+     * @param awaitingPeerLeader whether it has gone backward, and refuses reads until the other site has a leader
      * @param futureVersionCount see {@link Partition#getFutureVersionCount}
      */
     public record LedPartition(
@@ -52,6 +53,7 @@ public record ShardReport(
             PartitionStatus status,
             boolean awaitingPeer,
             boolean servingAlone,
+            boolean awaitingPeerLeader,
             @Nullable Long futureVersionCount) {}
 
     /**
@@ -100,6 +102,7 @@ public record ShardReport(
                         partition.getQueries().getStatus(),
                         partition.isAwaitingPeer(),
                         partition.getOutboundStream().getIdentity().isServingAlone(),
+                        partition.getOutboundStream().isAwaitingPeerLeader(),
                         partition.getFutureVersionCount()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
                 blockedGroups.add(BlockedGroup.fromStatus(group));

@@ -109,6 +109,15 @@ public final class SiteReport {
                 .toList();
     }
 
+    List<Integer> listPartitionsAwaitingPeerLeader() {
+        return leaders.values().stream()
+                .map(Leader::state)
+                .filter(LedPartition::awaitingPeerLeader)
+                .map(LedPartition::partition)
+                .sorted()
+                .toList();
+    }
+
     boolean isWaiting(int partition) {
         Leader leader = leaders.get(partition);
         return leader == null

@@ -40,6 +40,7 @@ class AlertRulesTest {
     private List<ShardReport.BlockedGroup> blockedGroups = List.of();
 
     private boolean isAwaitingPeer;
+    private boolean isAwaitingPeerLeader;
     private RecoveryState recoveryState = RecoveryState.NONE;
     private ClockStatus clocks = new ClockStatus(0L, true);
     private Long futureVersionCount = 0L;
@@ -129,6 +130,16 @@ class AlertRulesTest {
 
         assertThat(createSiteStatus().servingPartitionCount()).isZero();
         assertThat(findAlerts()).extracting(Alert::cause).containsExactly(Cause.PARTITION_WAITING);
+    }
+
+    @Test
+    void reportsRestoredPartitionThatAwaitsLeaderOfOtherSite() {
+        isAwaitingPeerLeader = true;
+
+        assertThat(findAlerts()).singleElement().satisfies(alert -> {
+            assertThat(alert.cause()).isEqualTo(Cause.PARTITION_WAITING);
+            assertThat(alert.message()).contains("refuse reads until they have a leader at west");
+        });
     }
 
     @Test
@@ -331,6 +342,7 @@ class AlertRulesTest {
                 new PartitionStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, recoveryState),
                 isAwaitingPeer,
                 isAwaitingPeer,
+                isAwaitingPeerLeader,
                 futureVersionCount);
         return new NodeReport(
                 NODE,

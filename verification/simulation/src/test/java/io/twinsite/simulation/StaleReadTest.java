@@ -125,10 +125,13 @@ class StaleReadTest {
         scheduler.runFor(Duration.ofSeconds(10));
         assertThat(scenario.sendRequest(Site.EAST, READ)).isInstanceOf(Response.Failure.class);
         assertThat(scenario.sendRequest(Site.EAST, scenario.createPut(0))).isInstanceOf(Response.Written.class);
+        var stream = cluster.findLeader(group).orElseThrow().partition().getOutboundStream();
+        assertThat(stream.isAwaitingPeerLeader()).isTrue();
 
         scenario.cutLink();
 
         assertThat(measureReadDuration()).isLessThan(Duration.ofSeconds(4));
+        assertThat(stream.isAwaitingPeerLeader()).isFalse();
     }
 
     @Test

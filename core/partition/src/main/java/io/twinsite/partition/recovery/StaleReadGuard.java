@@ -77,8 +77,7 @@ public final class StaleReadGuard {
 
     /** Delays or refuses {@code request} if its answer could come from an old document, and returns whether it did. */
     public boolean interceptRequest(Request request, Consumer<Response> callback) {
-        boolean isStale = (merge.isIncomplete() || (isLossReported && isHandshakePending()))
-                && (reachability != PeerReachability.NONE || getNanosSince(startNanos) < MERGE_CONNECT_TIMEOUT_NANOS);
+        boolean isStale = isStale();
         // A scheduled poll means that requests are waiting, which this one must not overtake.
         if (!(isStale || isPollScheduled || isAwaitingHandshake()) || !dependsOnDocument(request)) {
             return false;
@@ -93,6 +92,11 @@ public final class StaleReadGuard {
             schedulePoll();
         }
         return true;
+    }
+
+    /** Returns whether reads are refused until a leader at the other site starts the merge. */
+    public boolean isAwaitingPeerLeader() {
+        return isStale() && !merge.isIncomplete();
     }
 
     /** Signals that this side's checkpoint was compared with the other site's log. */
@@ -126,6 +130,11 @@ public final class StaleReadGuard {
     /** Answers the waiting requests at the end of the leadership. */
     public void close() {
         releaseRequests(0, (_, callback) -> callback.accept(Replies.NOT_LEADER));
+    }
+
+    private boolean isStale() {
+        return (merge.isIncomplete() || (isLossReported && isHandshakePending()))
+                && (reachability != PeerReachability.NONE || getNanosSince(startNanos) < MERGE_CONNECT_TIMEOUT_NANOS);
     }
 
     private boolean isHandshakePending() {

@@ -107,6 +107,11 @@ public final class OutboundStream {
         return staleReadGuard.needsPeerProgress() && !identity.isServingAlone();
     }
 
+    /** See {@link StaleReadGuard#isAwaitingPeerLeader}. */
+    public boolean isAwaitingPeerLeader() {
+        return staleReadGuard.isAwaitingPeerLeader();
+    }
+
     /** Stops answers from old documents if {@code progress} shows a loss. Only a handshake starts the merge. */
     public void comparePeerProgress(StreamProgress progress) {
         if (identity.isBehindPeer(progress)) {
