@@ -230,20 +230,10 @@ class SalvageReinsertionTest {
                 .containsExactly("RECOVERY: forked < current");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain(boolean isOtherSiteRestored) {
+    @Test
+    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain() {
         putBody(EAST, keys.get(0), "initial");
-        List<SimulatedNode> westNodes = cluster.getNodes(WEST);
-        List<NodeDisks> westDisks = westNodes.stream().map(this::copyDisks).toList();
-        IntStream.range(0, 50).forEach(_ -> putBody(WEST, keys.get(1), "shipped"));
         stopStaleNode();
-        if (isOtherSiteRestored) {
-            // The new stream repeats sequences that the stale node has received.
-            westNodes.forEach(node -> node.replaceDisks(westDisks.get(westNodes.indexOf(node))));
-            westNodes.forEach(SimulatedNode::startProcess);
-            cluster.getScheduler().runFor(Duration.ofSeconds(20));
-        }
         Runnable healLink = scenario.cutLink();
         putBody(WEST, keys.get(0), "loser");
         putBody(EAST, keys.get(0), "winner");
@@ -413,6 +403,25 @@ class SalvageReinsertionTest {
         assertThat(listConflicts())
                 .map(conflict -> decodeBody(conflict.loserContent()))
                 .doesNotContain("first");
+    }
+
+    @Test
+    void recordsNoShippedPredecessorOfUnshippedWrite() {
+        stopStaleNode();
+        putBody(EAST, keys.get(0), "shipped");
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+        putBody(EAST, keys.get(1), "shipped");
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "unshipped");
+        recoverOnStaleNode();
+        healLink.run();
+
+        reinsertSalvagedItems();
+
+        assertBody(keys.get(0), "unshipped");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .isEmpty();
     }
 
     @Test

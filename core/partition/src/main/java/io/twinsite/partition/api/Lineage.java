@@ -5,6 +5,7 @@ import io.twinsite.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,15 @@ public record Lineage(List<Branch> branches) {
     /**
      * {@code id} is random. Every local write of the branch arrived after {@code startTimestamp}, and every write of the other
      * site follows {@code startCheckpoint} in its stream. The branch's outbound mutations follow {@code startSequence}, and
-     * its conflict records {@code startConflictSequence}.
+     * its conflict records {@code startConflictSequence}. Its leader issued no timestamp before {@code startWallNanos}.
      */
     public record Branch(
-            long id, long startTimestamp, long startCheckpoint, long startSequence, long startConflictSequence) {
+            long id,
+            long startTimestamp,
+            long startCheckpoint,
+            long startSequence,
+            long startConflictSequence,
+            long startWallNanos) {
         /** Returns a branch that no history holds, and that starts no later than this one or {@code other}. */
         private Branch mergeStarts(Branch other) {
             return new Branch(
@@ -29,7 +35,8 @@ public record Lineage(List<Branch> branches) {
                     Math.min(startTimestamp, other.startTimestamp),
                     Math.min(startCheckpoint, other.startCheckpoint),
                     Math.min(startSequence, other.startSequence),
-                    Math.min(startConflictSequence, other.startConflictSequence));
+                    Math.min(startConflictSequence, other.startConflictSequence),
+                    Long.MAX_VALUE);
         }
     }
 
@@ -44,7 +51,8 @@ public record Lineage(List<Branch> branches) {
                         reader.readLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
-                        reader.readVarLong()))
+                        reader.readVarLong(),
+                        reader.readLong()))
                 .limit(reader.readCount())
                 .toList());
     }
@@ -58,6 +66,7 @@ public record Lineage(List<Branch> branches) {
             writer.writeVarLong(branch.startCheckpoint());
             writer.writeVarLong(branch.startSequence());
             writer.writeVarLong(branch.startConflictSequence());
+            writer.writeLong(branch.startWallNanos());
         }
         return writer.toByteArray();
     }
@@ -69,6 +78,20 @@ public record Lineage(List<Branch> branches) {
     public Lineage retainLatest(int maxBranchCount) {
         return new Lineage(
                 List.copyOf(branches.subList(Math.max(0, branches.size() - maxBranchCount), branches.size())));
+    }
+
+    /** Returns whether {@code timestamp} lies between the last write of one branch and the start of the next. */
+    public boolean isIdleAt(long timestamp) {
+        return branches.stream()
+                .anyMatch(branch -> branch.startTimestamp() < timestamp && timestamp < branch.startWallNanos());
+    }
+
+    /** Returns whether {@code timestamp} lies within a branch. The last one has no end. */
+    public boolean isActiveAt(long timestamp) {
+        return IntStream.range(0, branches.size())
+                .anyMatch(index -> branches.get(index).startWallNanos() <= timestamp
+                        && (index == branches.size() - 1
+                                || timestamp <= branches.get(index + 1).startTimestamp()));
     }
 
     /** Returns the index of the last branch whose {@code startValue} is below {@code value}, or 0. */

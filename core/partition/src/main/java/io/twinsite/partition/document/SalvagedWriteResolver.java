@@ -9,6 +9,7 @@ import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.proposal.LeaderState;
@@ -33,8 +34,12 @@ public final class SalvagedWriteResolver {
         this.conflicts = conflicts;
     }
 
-    /** This history has the replica's local writes up to {@code retainedTimestamp}, and the others up to {@code retainedCheckpoint}. */
-    public void resolveWrite(SalvagedItem.Write item, long retainedTimestamp, long retainedCheckpoint) {
+    /**
+     * This history, whose lineage is {@code ownLineage}, has the replica's local writes up to {@code retainedTimestamp}, and
+     * the others up to {@code retainedCheckpoint}.
+     */
+    public void resolveWrite(
+            SalvagedItem.Write item, Lineage ownLineage, long retainedTimestamp, long retainedCheckpoint) {
         Mutation write = item.mutation();
         Version version = write.version();
         DocumentMetadata current = documents.getMetadata(write.key());
@@ -64,7 +69,7 @@ public final class SalvagedWriteResolver {
         // A write that this history lacks although it is complete up to that time may never have committed.
         boolean isWinner = !isReplaced && version.isNewerThan(current.version()) && !isRetained;
         if (isWinner && !write.kind().isBodyOmitted()) {
-            applyWrite(item, current, hasSeenVersion(item, current.version(), retainedTimestamp));
+            applyWrite(item, current, hasSeenVersion(item, current.version(), ownLineage, retainedTimestamp));
         } else if (!isWinner || !item.hasSuccessor()) {
             recordLoser(write, current.version(), current.vector());
         }
@@ -98,13 +103,18 @@ public final class SalvagedWriteResolver {
         }
     }
 
-    private boolean hasSeenVersion(SalvagedItem.Write item, Version version, long retainedTimestamp) {
+    private boolean hasSeenVersion(
+            SalvagedItem.Write item, Version version, Lineage ownLineage, long retainedTimestamp) {
         if (version.timestamp() <= item.seenTimestamp()) {
             return true;
         }
-        return version.site() == state.getContext().getSite()
-                ? version.timestamp() <= retainedTimestamp
-                : item.mutation().vector().coversVersion(version);
+        if (version.site() != state.getContext().getSite()) {
+            return item.mutation().vector().coversVersion(version);
+        }
+        // The merge returns the replica's shipped writes, which date from a time at which only its history had a
+        // leader.
+        return version.timestamp() <= retainedTimestamp
+                || (ownLineage.isIdleAt(version.timestamp()) && item.lineage().isActiveAt(version.timestamp()));
     }
 
     private Mutation readCurrentVersion(Mutation write, DocumentMetadata current) {

@@ -36,7 +36,8 @@ public final class LineageRecorder {
                     startTimestamp,
                     state.getValue(HeaderField.CHECKPOINT),
                     state.getValue(HeaderField.LAST_SEQUENCE),
-                    state.getValue(HeaderField.CONFLICTS_LOST));
+                    state.getValue(HeaderField.CONFLICTS_LOST),
+                    state.getContext().getWallNanos());
             latestPage = LineagePages.appendBranch(state, latestPage, branch);
             wholeLineage = null;
         }
@@ -57,7 +58,7 @@ public final class LineageRecorder {
         return loadLineage().findCommonConflictSequence(discardedLineage, state.getValue(HeaderField.CONFLICTS_LOST));
     }
 
-    private Lineage loadLineage() {
+    Lineage loadLineage() {
         if (wholeLineage == null) {
             wholeLineage = LineagePages.readLineage(key -> state.getRecord(Table.REPLACED_STREAMS, key));
         }

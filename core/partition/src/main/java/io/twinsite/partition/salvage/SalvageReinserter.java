@@ -113,7 +113,8 @@ public final class SalvageReinserter {
     private void reinsertWrite(SalvagedItem.Write write) {
         long retainedTimestamp = lineage.findRetainedTimestamp(write.lineage());
         Version version = write.mutation().version();
-        resolver.resolveWrite(write, retainedTimestamp, lineage.findRetainedCheckpoint(write.lineage()));
+        resolver.resolveWrite(
+                write, lineage.loadLineage(), retainedTimestamp, lineage.findRetainedCheckpoint(write.lineage()));
         if ((version.site() == state.getContext().getSite() && version.timestamp() > retainedTimestamp)
                 || conflicts.hasRecord(write.getKey(), version)) {
             resolvedItems.addItem(write);

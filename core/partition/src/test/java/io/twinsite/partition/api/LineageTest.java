@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.partition.api.Lineage.Branch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LineageTest {
@@ -55,7 +56,14 @@ class LineageTest {
                 .isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, false", "101, true", "109, true", "110, false", "500, false"})
+    void isIdleOnlyBetweenBranches(long timestamp, boolean isIdle) {
+        assertThat(COMMON.isIdleAt(timestamp)).isEqualTo(isIdle);
+        assertThat(COMMON.isActiveAt(timestamp)).isEqualTo(!isIdle);
+    }
+
     private static Branch createBranch(long id, long startTimestamp) {
-        return new Branch(id, startTimestamp, 0, 0, 0);
+        return new Branch(id, startTimestamp, 0, 0, 0, startTimestamp + 10);
     }
 }

@@ -135,6 +135,25 @@ class ReusedIdentifierTest {
                 .containsExactly(false, true);
     }
 
+    @ParameterizedTest
+    @CsvSource({"63, false", "64, true"})
+    void expiresChangeCursorWhoseEpochIsNoLongerListed(int restartCount, boolean isExpired) {
+        pair.waitUntilConverged();
+        restored.restoreBackup(restored.createBackup());
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        ChangeCursor cursor = restored.getQueries().getEndCursor();
+
+        for (int count = 0; count < restartCount; count++) {
+            restored.restoreBackup(restored.createBackup());
+            restored.writeDocument("pallet", "later");
+            pair.waitUntilConverged();
+        }
+
+        assertThat(restored.getQueries().readChanges(cursor, 10, false).historyReplaced())
+                .isEqualTo(isExpired);
+    }
+
     @Test
     void reportsGapToConflictCursorBeyondBackupWithoutLink() {
         pair.waitUntilConverged();
