@@ -19,6 +19,5 @@ Costs and limits:
 - A replica copies its conflict log before it is rebuilt, which delays a recovery that needs it for a quorum.
 - Reinsertion needs cluster version 3 and the link.
 - A queued edit or conditional write is logged as its request. Evaluating it could apply it twice.
-- A write that landed and was replaced can get a record when a second disk returns, and a purged record can return.
 
 Test: `SalvageReinsertionTest`.

@@ -13,17 +13,15 @@ The change moved the random sync times of `LeadershipTest.electsWhenSyncsOutlast
 
 **Test.** `LostDisksTest.completesFirstBootIfOnlyCopyOfFirstEntryIsLost`.
 
-## Still open: a loss during the first vote
+## A loss during the first vote
 
 **Found by** simulator seeds 21000657 and 21002239. The symptom is the same, and every log is empty, so no write is lost.
 
-**Cause.** The fix covers the reports of a bootstrapping replica. Once that replica starts its first vote, it reports as an
+**Cause.** The first fix covered the reports of a bootstrapping replica. Once that replica starts its first vote, it reports as an
 initialized one, and the others adopt its position. If its disk is lost before another replica stores the entry, the group is
 neither empty nor able to elect. Slow syncs or a cut lengthen that interval.
 
-**Not fixed.** The others would have to ignore a committed position until they hold an entry, and that position is what keeps
-emptied replicas from starting a new history. That change needs a check in the model. A forced recovery ends the block. The
-simulator's operator forces one only for `MAJORITY_LOST`, so these seeds fail.
+**Fix.** An initial member adopts the position of a history's first entry from no report. That entry holds only the initial
+membership, so the member is left as if its disk had been emptied after the report, which a group already has to survive.
 
-**Tests.** `LostDisksTest.completesFirstBootIfOnlyCopyOfFirstEntryIsLostDuringFirstVote`, which is expected to fail, and
-`forcesRecoveryIfOnlyCopyOfFirstEntryIsLostDuringFirstVote`.
+**Test.** `LostDisksTest.completesFirstBootIfOnlyCopyOfFirstEntryIsLostDuringFirstVote`.

@@ -12,6 +12,7 @@ A copy from cluster version 2 had no epoch, and neither had the forgotten histor
 activation. Every leader now starts an epoch when version 3 becomes active.
 
 **Cost.** A field and a list in the partition's header, from cluster version 3. A cursor expires after 64 such leaderships with
-changes in between.
+changes in between, if its client has read nothing meanwhile. That is no wrong answer: the client gets 410 and reads again
+(`expiresChangeCursorWhoseEpochIsNoLongerListed`).
 
 **Test.** `ReusedIdentifierTest`.

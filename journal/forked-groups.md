@@ -23,16 +23,26 @@ A later independent test and the simulator replaced a branch without salvage in 
 
 | Cause | Fix |
 |---|---|
-| A replica kept only its last 16 term boundaries | Every fork begins with skipped terms, so `TermBoundaries` keeps only the last 32 skips. |
+| A replica kept only its last 16 term boundaries | Every fork begins with skipped terms, so `TermBoundaries` keeps only the skips, now the last 64. |
 | A snapshot erased the boundaries, and its offer could overtake the report | The offer carries them |
 | The first election after a bootstrap skipped no terms, even on a restored disk | It skips them if the replica has restarted |
 | The position in a report replaced the replica's own, so that after a restart it kept its forked state beside the other branch's log | It stores its own position separately |
 | A restarted replica knew only its flushed entries to be committed | It stores its commit position every election timeout, in one log batch per shard |
 
-A fork that precedes those 32 skips is still unnoticed unless the leader's log reaches back to it
-(`ForkedGroupTest.salvagesReplacedReplicasThatPrecedeAllTermBoundaries` is expected to fail). Counting such a replica as forked
-was tried and undone. An independent test showed that, after 40 network outages, an empty replica discarded its partial copy
-again and again, and that the salvage of a lagging one revived purged conflict records.
+## A fork before all listed skips
+
+Such a fork went unnoticed unless the leader's log reached back to it. Counting every such replica as forked was tried and undone.
+An independent test showed that, after 40 network outages, an empty replica discarded its partial copy again and again, and that the
+salvage of a lagging one revived purged conflict records.
+
+Now only an initialized replica counts, and only when a snapshot or its removal is about to replace its data. The
+[lineage](salvage-fork-point.md) keeps a needless salvage from adding or [reviving](salvage-open-cases.md) records.
+
+**Cost.** A replica that has missed more than 64 restarts or outages and needs a snapshot is salvaged and raises the alert, even
+without a fork. Until then it does not count toward the quorum. The state record can be 0.6 KB longer.
+
+**Test.** `salvagesReplacedReplicasThatPrecedeAllTermBoundaries`, `salvagesMemberThatPrecedesAllTermBoundaries`,
+`salvagesNoReplicaThatCopiesLogBeforeAllTermBoundaries`.
 
 ## Undecidable cases
 
@@ -44,6 +54,5 @@ In each row, the reachable nodes have identical disks in both histories, and the
 | The same, with B's disk empty | The same, and B loses its disk |
 | The same, with B's last commit erased without a trace | The same, and B loses power before that sync |
 | A and B are copied. The group moves to D and E, which stop. A and B restart from the copies and C empty, without the link | D and E were never added. The site loses power, and C its disk |
-| All three are copied and commit a write. C stops before it stores the commit, and returns after the restored group has served | C led, and only it held the write, which no client saw confirmed |
 
-In the first four rows no reachable node can raise an alert either. The merge returns shipped writes. A disk that returns and knows the lost entries as committed is a fork, and is salvaged.
+No reachable node can raise an alert either. The merge returns shipped writes. A disk that returns with the lost entries is a fork, and is salvaged.

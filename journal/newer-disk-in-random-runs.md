@@ -6,10 +6,31 @@
 |---|---|---|
 | The replica kept its forked state and became a full member (3 seeds) | It stored the other branch's commit position before its salvage, and then saw no committed entry of its own | Fixed by 991a7858 |
 | The same, or a crash (1 seed) | The restored copy predated the group's first election, so both branches used term 2 | Fixed by e4e7eebe |
-| An acknowledged write on that disk gets no record (2 seeds) | It is beyond the disk's stored commit index, so its entry is truncated like an uncommitted one | Open |
-| The group elects no leader (1 seed) | One disk of each branch is beside an empty one | Open; it needs a forced recovery |
+| An acknowledged write on that disk gets no record (2 seeds) | It is beyond the disk's stored commit index, so its entry is truncated like an uncommitted one | Fixed, see below |
+| The group elects no leader (1 seed) | One disk of each branch is beside an empty one | Not fixable, see below |
 
 Two branches can also share a term if both hold an election in the same wall second, so the simulated restore takes 4 s. The
-fault stays out of the ordinary runs while two causes are open.
+fault stays out of the ordinary runs, because it can block a group.
 
-**Test.** `NewerDiskTest` shows the third row and is expected to fail.
+## Entries beyond the stored commit index
+
+A deposed leader's uncommitted entries look the same, and must not be salvaged: their clients may have been told to retry. What
+differs is that restored replicas recover by the reports of all members, and another disk has then reported in place of the newer one.
+
+A restarted candidate whose last entry no report exceeds, and to which no replica reported as leader, knows that this entry ended its
+term. It states that by skipping to an even term; every other skip goes to an odd one. A replica that holds a later entry of the ended
+term is a fork. The statement travels with the entries and the term boundaries, so it needs no new format. A replica also stores the
+first commit of each term at once, which covers an election after the copy.
+
+**Test.** `NewerDiskTest`, `ForkedGroupTest.salvagesForkedEntriesBeyondStoredCommitPosition` and
+`salvagesNoUncommittedEntriesOfLeaderThatWasReplacedBeforeRestart`.
+
+## A newer disk beside an empty one
+
+The site is restored and serves on A, B and C. Then B loses its disk, and C's is replaced by the newer one of the abandoned branch.
+
+1. A holds every entry of the restored branch.
+2. B and C had committed one more write, which A lacks.
+
+The disks are the same in both histories. Electing A would lose the write of the second without an operator's consent, while the
+replaced disk still holds it. Two of three disks are gone, so the group blocks until one returns or `cluster recover` runs.

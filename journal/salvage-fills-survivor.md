@@ -8,6 +8,7 @@ merge needed that node, and the reinsertion that frees its files needed the merg
 **Cause.** Every replica but the recovery's source copied its whole conflict log, although the source usually holds all of it.
 
 **Fix.** Until its first election, an undamaged source announces where its log ended. A replica whose entries are all in that log
-saves no conflict records. A replica that returns later, or has other entries, still copies them.
+saves no conflict records, and
+now [keeps its data](second-survivor-discarded-conflicts.md). A replica that returns later, or has other entries, still copies them.
 
 **Test.** `SalvageReinsertionTest.savesNoConflictRecordsOfReplicaThatSurvivorContains`.

@@ -14,9 +14,11 @@ stream is replaced at the next handshake, for a rebuild too, and never after the
 hold the same writes until either leaves their last common branch. The header field `BRANCH_END_CLOCK` is gone.
 
 Without a common branch no write counts as retained. That loses nothing, but a replaced write gets a `recovery` record
-although it was applied. It happens if the histories diverged before cluster version 3, or 128 elections of the partition or
-32 of the discarded branch ago. Branches are not recorded at version 2: a leader of 0.2.0 would omit its own, and lost
+although it was applied. It happens if the histories diverged before cluster version 3. Branches are not recorded at version 2: a leader of 0.2.0 would omit its own, and lost
 writes would then count as retained.
+
+A partition first kept only 128 branches, and a write carried 32, so more leaderships had the same effect. The lineage is now stored
+whole, in pages, at about 40 bytes for each leadership. An item also carries the branch that added it (`recordsNoRetainedWriteAfterManyLeaderships`).
 
 The first fix added no branch for an ordinary election. An independent test then recovered a deposed leader whose uncommitted
 entries had raised its clock, and its successor's writes counted as retained.

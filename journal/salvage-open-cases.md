@@ -1,10 +1,25 @@
-# Three open cases of the salvage
+# Salvage omitted losers and returned purged records
 
-**Found by** reviews of the salvage, and confirmed by the tests below. None is fixed.
+**Found by** reviews of the salvage.
 
-| Symptom | Cause | Possible fix | Test |
+| Symptom | Cause | Fix | Test in `SalvageReinsertionTest` |
 |---|---|---|---|
-| Of a key's unshipped writes that all lost to the other site, only the last gets a record, if this site has written the key again | `SalvagedWriteResolver` skips a replaced write that has a successor. The vector does not tell whether that successor landed or lost | Judge a key's writes together | `SalvageReinsertionTest.recordsReplacedUnshippedWriteThatLostToOtherSite` |
-| A conflict record that was purged after the recovery returns | A purge leaves no trace of a record's identity | Keep the purges' filters and cutoffs, with the lineage | `SalvageReinsertionTest.reinsertsNoPurgedConflictRecord` |
+| Of a key's unshipped writes that all lost to the other site, only the last got a record, if this site had written the key again | A replaced write with a successor was skipped. The vector does not tell whether that successor landed or lost | Such a write is recorded if the vector holds a newer write of the other site | `recordsReplacedUnshippedWriteThatLostToOtherSite` |
+| A purged conflict record returned | Nothing showed that the partition had held it | Each branch of the lineage holds the conflict sequence. A retained record in a purged range is skipped | `reinsertsNoPurgedConflictRecord` |
+| A second disk returned a record that had been purged since the first, and logged a write that had landed and been replaced | The same | `ResolvedItems` keeps a row for each reinserted item | `reinsertsNoConflictRecordThatWasPurgedAfterEarlierDisk`, `recordsNoWriteThatEarlierDiskHasReinserted` |
 
-A single write that lost before a later local write gets its record: `recordsUnshippedWriteThatLostToOtherSiteBeforeLaterLocalWrite`.
+The first fix alone would have logged writes that the other site had applied, but not yet acknowledged. The merge therefore
+stores the latest forgotten write that it returns, and the forgotten writes up to that one get no further record
+(`recordsNoReplacedWriteThatOtherSiteHasApplied`).
+
+**Cost.** A header field, and a permanent row of 15 bytes for each reinserted item, from cluster version 3.
+
+## An insert below the purge floor is logged instead of landing
+
+This is no bug. The partition has the same state in two histories, and no record of the key in either:
+
+1. The key was not written after the recovery, and another key's later tombstone was purged.
+2. The key was written and deleted after the recovery, and its tombstone was purged.
+
+Landing the insert would undo the delete of the second. It is logged with its body in both
+(`recordsUnshippedInsertThatPrecedesPurgedTombstone`).
