@@ -16,7 +16,15 @@ is therefore elided.
 
 **Cost.** With 1 GiB of such space and two shards, a node's leaders take about 170 MiB/s.
 
-**Still open.** 2 of 32 schedules fail. In one, two ranges of a fifth of the simulated reserve each arrive at once; a real range
-is at most a thirteenth. In the other, a follower that is behind becomes exhausted, and then cannot receive the deletes that would free it.
+**Later.** 4 of 64 schedules still failed, for two causes. None of 72 does now.
 
-**Tests.** `BothSitesFullTest.deletesAtOneSiteResumeBothSitesOverFastLink`.
+- Several leaders each took one elided range at the same moment, because the limit ignored a message's own size. A message that exceeds
+  the shard's share now waits for that shard's time slot, at most 1.35 s times the shard count.
+- A follower below half the reserve caught up faster than garbage collection freed the data that it replaced. It now takes a quarter of
+  its headroom per second. The limit on staged snapshots also counts the bytes written since the last measurement.
+
+**Still open.** A follower that is behind must store the puts in its leader's log before their deletes. If they exceed its space, it
+stays behind until space is added. A slower catch-up cannot help there. A snapshot would fit, but a follower cannot tell that before
+it is exhausted, and it would then have to discard its copy first.
+
+**Tests.** `BothSitesFullTest.deletesAtOneSiteResumeBothSitesOverFastLink`, and `CatchUpSpaceTest`, which is expected to fail.

@@ -44,6 +44,7 @@ import io.twinsite.shard.replication.ProgressExchange;
 import io.twinsite.shard.routing.Announcement;
 import io.twinsite.shard.routing.LeaderAnnouncer;
 import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.space.CatchUpRate;
 import io.twinsite.shard.space.InboundRate;
 import io.twinsite.shard.space.SiteSpace;
 import io.twinsite.shard.space.SpaceAdmission;
@@ -86,6 +87,7 @@ public final class Shard implements AutoCloseable {
     private final NodeHealth health;
     private final SiteSpace siteSpace;
     private final SpaceAdmission spaceAdmission;
+    private final CatchUpRate catchUpRate;
     private final InboundRate inboundRate;
     private final RecordRepairer recordRepairer;
     private final RangeRepairer rangeRepairer;
@@ -164,8 +166,9 @@ public final class Shard implements AutoCloseable {
         persistence = new ShardPersistence(shardIndex, environment, raft, settings.maxWalBytes());
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
-        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget(), clock);
-        inboundRate = new InboundRate(siteSpace, raft, clock, id.count());
+        catchUpRate = new CatchUpRate(storeContext.getStorage(), id.count());
+        spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget(), catchUpRate, clock);
+        inboundRate = new InboundRate(siteSpace, raft, clock, settings.self().number(), id);
         storeContext.setMergeSpaceFinder(spaceAdmission::getMergeSpace);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
         requestExecutor =
@@ -271,6 +274,7 @@ public final class Shard implements AutoCloseable {
         long replicaCount = getPartitions().stream()
                 .filter(partition -> partition.getAppliedIndex() > 0)
                 .count();
+        catchUpRate.recordHeadroom(headroomBytes);
         siteSpace.setLocalState(level, engineBytes / id.count() / Math.max(1, replicaCount), headroomBytes);
     }
 

@@ -49,6 +49,9 @@ public interface ShardStorage {
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
 
+    /** Returns about the size of all changes since the engine was opened, flushed or not. */
+    long getTotalChangeBytes();
+
     /**
      * Returns whether no flush is due, or {@code sizeBytes} more would not cause {@link #isNearPressure}, once the
      * {@code pendingBytes} that were admitted earlier have been written.

@@ -8,6 +8,11 @@ public interface StorageEngine extends AutoCloseable {
     /** Returns the approximate size of the engine's files. */
     long getDiskBytes();
 
+    /** Returns about the size of the applied changes that the running and the next flushes have yet to make durable. */
+    default long getUnflushedBytes() {
+        return 0;
+    }
+
     /** Limits the space that garbage collection uses, and makes it eager while space is scarce. One thread may call it. */
     default void setFreeSpace(FreeSpace space) {}
 

@@ -132,7 +132,7 @@ class BothSitesFullTest {
     }
 
     /** Scales a follower's window and a snapshot's chunks down to the simulated reserve, which the defaults exceed. */
-    private static RaftSettings createRaftSettings() {
+    static RaftSettings createRaftSettings() {
         var defaults = RaftSettings.createDefault(ScenarioCluster.PARTITION_COUNT);
         return new RaftSettings(
                 defaults.groupIdLimit(),

@@ -57,6 +57,15 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     }
 
     ScenarioCluster(int nodesPerSite, StoreSettings storeSettings, RaftSettings raftSettings, WalOptions walOptions) {
+        this(nodesPerSite, storeSettings, raftSettings, walOptions, walOptions.segmentBytes() / 2);
+    }
+
+    ScenarioCluster(
+            int nodesPerSite,
+            StoreSettings storeSettings,
+            RaftSettings raftSettings,
+            WalOptions walOptions,
+            long flushBytes) {
         int shardCount = walOptions.shardCount();
         int partitionCount = raftSettings.groupIdLimit();
         cluster = new SimulatedCluster(
@@ -68,7 +77,7 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
                         Duration.ofNanos(1),
                         walOptions,
                         EngineOptions.createDefault(partitionCount, shardCount)
-                                .withFlushPolicy(walOptions.segmentBytes() / 2, Duration.ofMillis(300)),
+                                .withFlushPolicy(flushBytes, Duration.ofMillis(300)),
                         walOptions.segmentBytes() / 2,
                         raftSettings,
                         storeSettings,

@@ -87,7 +87,7 @@ public final class PartitionTargetStore implements TargetStore {
 
     @Override
     public boolean hasRoomFor(long pendingBytes, long sizeBytes) {
-        return partition.hasStorageRoomFor(pendingBytes, sizeBytes);
+        return !throttle.mustDelayMessage(sizeBytes) && partition.hasStorageRoomFor(pendingBytes, sizeBytes);
     }
 
     @Override

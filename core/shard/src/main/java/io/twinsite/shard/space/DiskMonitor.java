@@ -23,6 +23,7 @@ public final class DiskMonitor {
     private long pollCount;
     private volatile long engineBytes;
     private volatile long capacityBytes;
+    private volatile long headroomBytes;
     private long measuredFreeBytes;
 
     /** Releases the preallocated space if the start may need it. Create the monitor before opening the log and the engine. */
@@ -63,23 +64,27 @@ public final class DiskMonitor {
         return new DiskUsage(applyInjectedFault(getFreeBytes()), reserve.reserveBytes(), engineBytes, capacityBytes);
     }
 
-    /** Returns the free space above {@link SpaceLevel#EXHAUSTED}. Thread-safe. */
+    /** Returns, as of the last poll, the space above {@link SpaceLevel#EXHAUSTED} that the flushes will leave. Thread-safe. */
     public long getHeadroomBytes() {
-        return Math.max(0, getFreeBytes() - reserve.getThresholdBytes(SpaceLevel.EXHAUSTED));
+        return headroomBytes;
     }
 
     /** Updates and returns the level. Call it from one thread, every {@link #POLL_INTERVAL}. */
     public SpaceLevel pollLevel(WriteAheadLog wal, StorageEngine engine) {
+        // Read before the free space, so that a flush that ends in between counts twice rather than not at all.
+        long unflushedBytes = engine.getUnflushedBytes();
         long allocatedBytes = volume.getPreallocatedBytes();
         long freeBytes = volume.getUsableBytes() + allocatedBytes;
         long targetBytes = reserve.computeAllocationBytes(freeBytes, allocatedBytes);
         if (targetBytes != allocatedBytes) {
             volume.resizePreallocation(targetBytes);
         }
-        SpaceLevel newLevel = reserve.selectLevel(applyInjectedFault(freeBytes), level);
+        SpaceLevel newLevel = reserve.selectLevel(applyInjectedFault(freeBytes), unflushedBytes, level);
         level = newLevel;
+        headroomBytes = Math.max(0, freeBytes - unflushedBytes - reserve.getThresholdBytes(SpaceLevel.EXHAUSTED));
         wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
-        engine.setFreeSpace(new FreeSpace(freeBytes - targetBytes, newLevel != SpaceLevel.AVAILABLE));
+        engine.setFreeSpace(
+                new FreeSpace(Math.max(0, freeBytes - targetBytes - unflushedBytes), newLevel != SpaceLevel.AVAILABLE));
         measureFilesIfDue(wal, engine, applyInjectedFault(freeBytes));
         return newLevel;
     }

@@ -30,12 +30,20 @@ public record DiskReserve(long reserveBytes, long preallocatedBytes) {
         return new DiskReserve(reserveBytes, Math.min(preallocatedBytes, reserveBytes / 2));
     }
 
-    /** Returns the level that follows {@code previous}. {@code freeBytes} includes the preallocated space. */
-    public SpaceLevel selectLevel(long freeBytes, SpaceLevel previous) {
+    /**
+     * Returns the level that follows {@code previous}.
+     *
+     * @param freeBytes includes the preallocated space
+     * @param unflushedBytes counts as used, because the reserve of a small disk does not cover it. It is an upper
+     *     estimate, so it does not count toward {@link SpaceLevel#EXHAUSTED}, which refuses deletes
+     */
+    public SpaceLevel selectLevel(long freeBytes, long unflushedBytes, SpaceLevel previous) {
         SpaceLevel selected = SpaceLevel.AVAILABLE;
         for (SpaceLevel level : SpaceLevel.values()) {
             long thresholdBytes = getThresholdBytes(level);
-            if (freeBytes < thresholdBytes + (previous.isAtLeast(level) ? thresholdBytes / HYSTERESIS_DIVISOR : 0)) {
+            long remainingBytes = level == SpaceLevel.EXHAUSTED ? freeBytes : freeBytes - unflushedBytes;
+            if (remainingBytes
+                    < thresholdBytes + (previous.isAtLeast(level) ? thresholdBytes / HYSTERESIS_DIVISOR : 0)) {
                 selected = level;
             }
         }

@@ -7,5 +7,10 @@ public interface InboundThrottle {
     /** Returns whether the next message must wait. That ends within seconds, even if no space is freed. */
     boolean mustWait();
 
+    /** Returns whether a large message of {@code sizeBytes} must wait, although {@link #mustWait} is false. */
+    default boolean mustDelayMessage(long sizeBytes) {
+        return false;
+    }
+
     default void recordCost(long costBytes) {}
 }

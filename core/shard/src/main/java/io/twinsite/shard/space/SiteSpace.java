@@ -25,6 +25,9 @@ public final class SiteSpace {
     /** Exceeds the delay of a reported size, which would make growing peers look smaller. */
     private static final long SIZE_SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** A fall of the headroom by this fraction is reported at once, because it sets the rate of the inbound streams. */
+    private static final int HEADROOM_REPORT_DIVISOR = 8;
+
     private record ReceivedReport(SpaceReport report, long receivedNanos) {}
 
     private final NodeId self;
@@ -36,6 +39,7 @@ public final class SiteSpace {
     private SpaceReport localReport =
             new SpaceReport(SpaceLevel.AVAILABLE, 0, SpaceReport.UNKNOWN_HEADROOM, new BitSet());
     private long nextReportNanos;
+    private long reportedHeadroomBytes;
     private long largerSinceNanos;
     private boolean hasFullNode;
     private long minHeadroomBytes = SpaceReport.UNKNOWN_HEADROOM;
@@ -55,7 +59,8 @@ public final class SiteSpace {
 
     public void setLocalState(SpaceLevel level, long bytesPerReplica, long headroomBytes) {
         var report = new SpaceReport(level, bytesPerReplica, headroomBytes, new BitSet());
-        if (report.level() != localReport.level()) {
+        if (report.level() != localReport.level()
+                || reportedHeadroomBytes - headroomBytes > reportedHeadroomBytes / HEADROOM_REPORT_DIVISOR) {
             nextReportNanos = clock.getMonotonicNanos();
         }
         localReport = report;
@@ -79,6 +84,7 @@ public final class SiteSpace {
             BitSet recovering = hasFullNode && isVersion3Active ? recoveringPartitionFinder.get() : new BitSet();
             nextReportNanos =
                     nowNanos + (recovering.isEmpty() ? REPORT_INTERVAL_NANOS : RECOVERY_REPORT_INTERVAL_NANOS);
+            reportedHeadroomBytes = localReport.headroomBytes();
             byte[] frame = new SpaceReport(
                             localReport.level(), localReport.bytesPerReplica(), localReport.headroomBytes(), recovering)
                     .encode(isVersion3Active);

@@ -20,11 +20,14 @@ public final class SpaceAdmission {
     private final SiteSpace site;
     private final MultiRaft raft;
     private final BacklogBudget backlog;
+    private final CatchUpRate catchUpRate;
     private final NodeClock clock;
     private boolean isSharingReserve;
     private long lastFullNanos;
 
-    public SpaceAdmission(SiteSpace site, MultiRaft raft, BacklogBudget backlog, NodeClock clock) {
+    public SpaceAdmission(
+            SiteSpace site, MultiRaft raft, BacklogBudget backlog, CatchUpRate catchUpRate, NodeClock clock) {
+        this.catchUpRate = catchUpRate;
         this.clock = clock;
         this.site = site;
         this.raft = raft;
@@ -77,7 +80,9 @@ public final class SpaceAdmission {
     public boolean canStoreEntries(int partition, boolean isCatchUp) {
         return switch (site.getLocalLevel()) {
             case AVAILABLE, FULL -> true;
-            case CRITICAL -> isNeededForQuorum(partition) || site.hasPeersWithLessData();
+            case CRITICAL ->
+                (!isCatchUp || catchUpRate.hasBudget())
+                        && (isNeededForQuorum(partition) || site.hasPeersWithLessData());
             case EXHAUSTED -> !isCatchUp && isNeededForQuorum(partition);
         };
     }

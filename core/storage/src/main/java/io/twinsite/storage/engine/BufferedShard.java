@@ -55,11 +55,14 @@ public final class BufferedShard implements ShardStorage {
     private boolean isDirty;
     private boolean isFlushRequested;
     private long flushDeadlineNanos = Long.MAX_VALUE;
+    private long totalFlushBytes;
+    private volatile long publishedUnflushedBytes;
 
     private static final class Flush {
         final List<FrozenChanges> changes = new ArrayList<>();
         final List<Integer> changedPartitions = new ArrayList<>();
         final List<Runnable> callbacks = new ArrayList<>();
+        long sizeBytes;
         int frozenPartitionCount;
         volatile boolean isUrgent;
 
@@ -155,6 +158,12 @@ public final class BufferedShard implements ShardStorage {
         if (runningFlush != null && runningFlush.commit == null) {
             freezeNextPartitions(runningFlush);
         }
+        publishedUnflushedBytes = unflushedBytes.getByteCount() + (runningFlush == null ? 0 : runningFlush.sizeBytes);
+    }
+
+    /** Returns the size of the running and the next flush at the last tick. Thread-safe. */
+    public long getUnflushedBytes() {
+        return Math.max(0, publishedUnflushedBytes);
     }
 
     @Override
@@ -195,6 +204,11 @@ public final class BufferedShard implements ShardStorage {
     @Override
     public boolean isNearPressure() {
         return unflushedBytes.getByteCount() / (PRESSURE_FLUSH_MULTIPLE - 1) > options.flushBytes();
+    }
+
+    @Override
+    public long getTotalChangeBytes() {
+        return totalFlushBytes + unflushedBytes.getByteCount();
     }
 
     @Override
@@ -254,6 +268,8 @@ public final class BufferedShard implements ShardStorage {
         backend.beginFlush(flush.changes);
         flush.callbacks.addAll(nextFlushCallbacks);
         nextFlushCallbacks.clear();
+        flush.sizeBytes = unflushedBytes.getByteCount();
+        totalFlushBytes += flush.sizeBytes;
         unflushedBytes.reset();
         isDirty = false;
         isFlushRequested = false;

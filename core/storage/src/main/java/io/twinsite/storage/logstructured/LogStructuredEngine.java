@@ -36,7 +36,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private static final byte[] SEED_KEY = new KeySpace(0, KeySpace.FINGERPRINT_SEED).getStartKey();
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-    private final List<ShardStorage> shards = new ArrayList<>();
+    private final List<BufferedShard> shards = new ArrayList<>();
     private final EngineEnvironment environment;
     private final KeyValueStore store;
     private final SegmentTable segments;
@@ -91,6 +91,11 @@ public final class LogStructuredEngine implements StorageEngine {
     @Override
     public long getDiskBytes() {
         return store.getDiskBytes() + segments.getDiskBytes();
+    }
+
+    @Override
+    public long getUnflushedBytes() {
+        return shards.stream().mapToLong(BufferedShard::getUnflushedBytes).sum();
     }
 
     @Override

@@ -49,8 +49,13 @@ public final class SnapshotFiles {
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile FreeSpace freeSpace = FreeSpace.UNLIMITED;
 
-    // Only the executor's thread uses these.
-    private long totalBytes;
+    /** The value of {@link #totalBytes} when {@link #freeSpace} was set. */
+    private volatile long measuredTotalBytes;
+
+    /** Only the executor's thread changes it. */
+    private final AtomicLong totalBytes = new AtomicLong();
+
+    // Only the executor's thread uses it.
     private @Nullable ByteBuffer readBuffer;
 
     /** Deletes the partial files on {@code disk}. {@code executor} must have one thread. */
@@ -74,6 +79,7 @@ public final class SnapshotFiles {
     }
 
     public void setFreeSpace(FreeSpace newFreeSpace) {
+        measuredTotalBytes = totalBytes.get();
         freeSpace = newFreeSpace;
     }
 
@@ -163,7 +169,7 @@ public final class SnapshotFiles {
                     disk.syncDirectory();
                 }
                 fileDeleter.deleteFile(partialName, /* isPaced= */ writtenBytes > SYNC_INTERVAL_BYTES);
-                totalBytes -= writtenBytes;
+                totalBytes.addAndGet(-writtenBytes);
                 return null;
             });
         }
@@ -178,15 +184,16 @@ public final class SnapshotFiles {
                     .putInt(computeChecksum(chunk))
                     .put(chunk);
             try (var file = disk.openSegmentFile(partialName)) {
-                long usableBytes = freeSpace.usableBytes();
-                if (totalBytes > usableBytes / 2) {
+                long stagedBytes = totalBytes.get();
+                long usableBytes = freeSpace.usableBytes() - Math.max(0, stagedBytes - measuredTotalBytes);
+                if (stagedBytes > usableBytes / 2) {
                     oversizedPartitions.add(partition);
                     throw new IOException("too little space to install the snapshots: stagedBytes=%d, usableBytes=%d"
-                            .formatted(totalBytes, usableBytes));
+                            .formatted(stagedBytes, usableBytes));
                 }
                 file.writeBytes(writtenBytes, frame.flip());
                 writtenBytes += frame.capacity();
-                totalBytes += frame.capacity();
+                totalBytes.addAndGet(frame.capacity());
                 if (chunk.length == 0 || writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
                     file.syncData();
                     syncedBytes = writtenBytes;
