@@ -7,9 +7,11 @@ had fallen from 98 to 45 MB within 100 ms of its becoming full.
 
 **Cause.** The levels and the [inbound rate](inbound-stream-exhausted-disk.md) used only the measured free space. Admitted writes take
 theirs at the next flush, up to 10 s later. The reserve is sized for that, unless half of a small file system limits it. The test
-shrinks its volumes, so the restart reduced the reserve from 256 to 142 MiB, and the site took the stream again. A trace of a passing
-run showed about 75 MiB unflushed when the node became full. Local writes could do the same. The minimum inbound rate, which was suspected
-and reverted, was not needed for it.
+shrinks its volumes, so the restart reduced the reserve from 256 to 142 MiB, and the site took the stream again. Local writes could do the same.
+
+The minimum inbound rate, which was suspected and reverted, was not the cause. Without it, the test's steps on real processes, with a pause
+of 20 s before the delete, left the nodes 40 to 51 MiB; deletes are refused below 44 MiB, and were in one of two runs. With the fix,
+two runs left at least 106 MiB.
 
 **Fix.** Unflushed writes count as used space for the levels `FULL` and `CRITICAL`, for the inbound rate, and for the copies of
 garbage collection and snapshots. A node reports at once when its headroom has fallen by an eighth.
