@@ -30,7 +30,7 @@ final class ClockCorrection implements Invariant {
     private final SimulatedCluster cluster;
     private final CommitHistory history;
 
-    /** The largest offset that a clock of the group's site had before the group's first leader. */
+    /** The largest offset that a clock had at each of the two sites before the group's first leader. */
     private final Map<GroupId, Long> initialOffsetsByGroup = new HashMap<>();
 
     private long lastNodeFaultNanos;
@@ -43,7 +43,7 @@ final class ClockCorrection implements Invariant {
     @Override
     public void onEntriesApplied(Replica replica) {
         if (replica.partition().isLeader()) {
-            initialOffsetsByGroup.computeIfAbsent(replica.group(), group -> getMaxOffsetNanos(group.site()));
+            initialOffsetsByGroup.computeIfAbsent(replica.group(), _ -> getMaxCommonOffsetNanos());
         }
     }
 
@@ -114,22 +114,22 @@ final class ClockCorrection implements Invariant {
     }
 
     /**
-     * Matches a known issue. A partition that started with both sites' clocks ahead can purge a tombstone whose time has
-     * not come, and then dates its new keys just beyond that tombstone.
+     * Matches a known issue. A group whose first leader found both sites' clocks ahead can purge a tombstone that it
+     * received before its time has come. Both sites then date the partition's new keys just beyond that tombstone.
      */
     private boolean followsFirstBootTombstone(Operation operation, long timestamp, long maxClockNanos) {
-        GroupId group = cluster.getGroup(operation.site(), operation.getKey());
-        long offsetNanos = Math.min(
-                initialOffsetsByGroup.getOrDefault(group, 0L), initialOffsetsByGroup.getOrDefault(group.getPeer(), 0L));
+        int partition = cluster.getGroup(operation.site(), operation.getKey()).partition();
         return history.listDocumentIds().stream()
-                .filter(id -> cluster.getGroup(id.site(), id.key()).equals(group))
+                .filter(id -> cluster.getGroup(id.site(), id.key()).partition() == partition)
                 .flatMap(id -> history.getDocument(id.site(), id.key()).getStates().stream())
                 .filter(DocumentHistory.State::isDeleted)
-                .mapToLong(state -> state.version().timestamp())
-                .filter(tombstoneNanos ->
-                        tombstoneNanos > maxClockNanos && tombstoneNanos <= maxClockNanos + offsetNanos)
-                .anyMatch(tombstoneNanos ->
-                        timestamp > tombstoneNanos && timestamp - tombstoneNanos <= MAX_PURGE_FLOOR_EXCESS.toNanos());
+                .map(DocumentHistory.State::version)
+                .filter(tombstone -> tombstone.timestamp() > maxClockNanos
+                        && tombstone.timestamp() - maxClockNanos
+                                <= initialOffsetsByGroup.getOrDefault(
+                                        new GroupId(tombstone.site().getPeer(), partition), 0L))
+                .anyMatch(tombstone -> timestamp > tombstone.timestamp()
+                        && timestamp - tombstone.timestamp() <= MAX_PURGE_FLOOR_EXCESS.toNanos());
     }
 
     private boolean isSettledAt(long timeNanos) {
