@@ -51,11 +51,16 @@ public final class LeaderClock {
             return;
         }
         isTimerRunning = true;
-        // Brief leaderships must log too. After a restart, the previous leader's host may lead next, with an exact
-        // clock.
-        long ageNanos = state.getCommitted().getClock().isReadingRecovered()
-                ? 0
-                : getNanos() - state.getValue(HeaderField.ELAPSED_CLOCK);
+        // Brief leaderships must log too.
+        long ageNanos = getNanos() - state.getValue(HeaderField.ELAPSED_CLOCK);
+        if (state.getCommitted().getClock().isReadingRecovered()) {
+            if (ageNanos >= LOG_INTERVAL_NANOS) {
+                // This is a lower bound of the previous leader's clock. That leader's offset and boot ID stay, because
+                // its host may lead next, with an exact clock.
+                state.setValue(HeaderField.ELAPSED_CLOCK, getNanos());
+            }
+            ageNanos = 0;
+        }
         state.startTimer(Math.clamp(LOG_INTERVAL_NANOS - ageNanos, 0, LOG_INTERVAL_NANOS), () -> {
             isTimerRunning = false;
             if (state.getValue(HeaderField.LOCK_COUNT) > 0) {

@@ -55,6 +55,17 @@ class LockExpiryTest {
     }
 
     @Test
+    void countsStartupAfterImmediateHandoverToRebuiltReplica() {
+        east.rebootReplicas(Duration.ofSeconds(12));
+        east.runUntilIdle();
+        east.rebuildFollower();
+
+        east.failOver(0);
+
+        assertThat(getRemainingMillis()).isEqualTo(8_000);
+    }
+
+    @Test
     void doesNotChargeUptimeToLockGrantedAfterReboot() {
         east.rebootReplicas(Duration.ofSeconds(60));
         east.lockDocument(KEY);
