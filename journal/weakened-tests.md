@@ -29,7 +29,7 @@ Another developer, who also wrote none of them, judged the later changes against
 | Looser change | What it hid | Now |
 |---|---|---|
 | Runs with large bodies drew snapshots at 4 MiB/s | Every slow snapshot of a large partition | 256 KiB/s again. Seed 312349 fails, because 43 MB take 168 s at that rate; it passes with a longer deadline. Servers use 32 MiB/s |
-| `ClockCorrection` added the first boot's clock offset to the limit of every new key | Any early date in any partition | The date must be within 32 s above a tombstone of that partition, and both of its groups must have started ahead |
+| `ClockCorrection` added the first boot's clock offset to the limit of every new key | Any early date in any partition | The date must be within 32 s above a tombstone of that partition, and the group that received it must have started while both sites were ahead |
 | `DamageOperator` forced a recovery beside any replica that had never joined | A recovery that drops entries, and a block during a move | Only beside an initial voter, and only if no replica has a longer log |
 | `LockDeadline` dropped the timeouts of a document that the leader called lost | A false loss, and the time already spent | The timeout pauses, and only while no replica can read the metadata |
 | `RaftSafety` compared replicas only within one history and epoch | A second history without a disaster | It also compares all replicas of a group that had no disaster |

@@ -148,9 +148,21 @@ final class SurvivingWrites implements Invariant {
                 "P1: a write that survived a disaster was neither applied nor logged",
                 write,
                 "branch_start_nanos=" + source.getStartNanos(),
-                "is_current=" + branches.isCurrent(source));
+                "is_current=" + branches.isCurrent(source),
+                "is_committed_by_recovery=" + isCommittedByRecovery(source, write));
         cluster.getScheduler()
                 .addCoverage(branches.isCurrent(source) ? "recovery.checked_writes" : "recovery.surviving_writes", 1);
+    }
+
+    /** Returns whether {@code source} started with {@code write} in its backlog, although no earlier branch committed it. */
+    private boolean isCommittedByRecovery(BranchHistory source, Mutation write) {
+        return source.getStartNanos() > 0
+                && getDocument(source, write.key()).findWriteIndex(write.version()) <= 0
+                && branches.listBranches(source.getGroup()).stream()
+                        .filter(branch -> branch.getStartNanos() < source.getStartNanos())
+                        .noneMatch(branch -> getDocument(branch, write.key())
+                                .getStreamedWrites()
+                                .containsKey(write.version()));
     }
 
     /** Rule 9: an elided put is applied through a successor, if it beats what the successor replaced. */
