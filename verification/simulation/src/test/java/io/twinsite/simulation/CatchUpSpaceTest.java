@@ -8,6 +8,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.shard.space.SpaceLevel;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedVolume;
@@ -32,12 +33,14 @@ class CatchUpSpaceTest {
 
     /** The follower must store the puts before their deletes. A snapshot would fit. */
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*disk\\.exhausted.*")
+    @ExpectedFailure(messagePattern = "(?s).*level of the follower.*")
     void catchesUpOnPutsThatExceedItsSpaceAndWereDeleted() {
         IntStream.range(0, OLD_DOCUMENT_COUNT).forEach(index -> scenario.putDocument(EAST, index));
         scenario.waitUntilQuiescent();
-        cluster.getNodes(EAST).getFirst().getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() * 2 / 5);
+        SimulatedVolume volume = cluster.getNodes(EAST).getFirst().getVolume();
+        volume.limitCapacity(SimulatedVolume.RESERVE.reserveBytes() * 2 / 5);
         scheduler.runFor(Duration.ofSeconds(5));
+        assertLevelRepeatedly(volume);
 
         IntStream.range(OLD_DOCUMENT_COUNT, DOCUMENT_COUNT).forEach(index -> scenario.putDocument(EAST, index));
         for (int index = DOCUMENT_COUNT - 1; index >= 0; index--) {
@@ -46,7 +49,15 @@ class CatchUpSpaceTest {
         }
         scheduler.runFor(Duration.ofSeconds(90));
 
-        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
         scenario.waitUntilQuiescent();
+    }
+
+    /** Runs as an event, because a flush that waits for space never returns to the test. */
+    private void assertLevelRepeatedly(SimulatedVolume volume) {
+        long freeBytes = volume.getUsableBytes() + volume.getPreallocatedBytes();
+        assertThat(SimulatedVolume.RESERVE.selectLevel(freeBytes, 0, SpaceLevel.AVAILABLE))
+                .as("level of the follower")
+                .isNotEqualTo(SpaceLevel.EXHAUSTED);
+        scheduler.scheduleAfter(Duration.ofMillis(10).toNanos(), () -> assertLevelRepeatedly(volume));
     }
 }
