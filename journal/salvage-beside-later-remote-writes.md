@@ -13,5 +13,8 @@ purge floor is skipped.
 An independent test showed that the first rule recorded writes which the survivor had queued too, and applied. Each branch of the
 lineage therefore holds its checkpoint, and writes up to the common one are skipped.
 
+A review found that this checkpoint could belong to an earlier stream. After the other site's restore, sequences repeat, so a queued
+loser got no record. The adoption of a new inbound stream now starts a branch, whose lower checkpoint limits the common one.
+
 **Test.** `SalvageReinsertionTest.recordsQueuedLoserWhoseSiteHasWrittenKeyAgain` and `recordsNoRetainedWriteWhoseKeyWasPurgedAndCreatedAgain`,
 and `recordsNoQueuedWriteOfOtherSiteThatSurvivorHasApplied`.

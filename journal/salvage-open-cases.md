@@ -14,6 +14,14 @@ stores the latest forgotten write that it returns, and the forgotten writes up t
 
 **Cost.** A header field, and a permanent row of 15 bytes for each reinserted item, from cluster version 3.
 
+## Still open: the last unacknowledged write
+
+If the other site had applied a key's last salvaged write without acknowledging it, and this site has written the key again, that
+write gets a `recovery` record (`recordsNoLastWriteThatOtherSiteHasApplied` is expected to fail). The stored timestamp cannot
+suppress it: the write may be an unshipped one of a third branch, or one that waited behind a lock, and would then vanish. For the same
+reason, such a write's predecessors in that interval get no record. An exact rule needs the other site's position in the discarded
+stream, which the handshake erases if the stream is replaced first.
+
 ## An insert below the purge floor is logged instead of landing
 
 This is no bug. The partition has the same state in two histories, and no record of the key in either:

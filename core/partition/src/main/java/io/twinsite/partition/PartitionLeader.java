@@ -123,7 +123,8 @@ final class PartitionLeader {
         rangeGuard = new RangeGuard(state, this::submit, locks::isReleaseByHolder);
         conflictPurger = new ConflictPurger(state, replies, conflicts);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
-        var mergeCoordinator = new MergeCoordinator(state, merge, identity, documents, locks);
+        var mergeCoordinator =
+                new MergeCoordinator(state, merge, identity, documents, locks, lineage::startInboundBranch);
         var firstHandshake = new FirstHandshake(state);
         inboundStream = new InboundStream(
                 state,

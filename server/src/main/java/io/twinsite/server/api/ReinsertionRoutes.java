@@ -2,6 +2,7 @@ package io.twinsite.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.twinsite.model.AttributeRules;
@@ -14,6 +15,7 @@ import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.scan.PartitionPage;
@@ -34,7 +36,9 @@ import java.util.List;
 
 /** The endpoint that puts a backup's conflict records back into the logs that have lost them. */
 final class ReinsertionRoutes {
-    private static final int MAX_REQUEST_BYTES = 2 * (Limits.MAX_BODY_BYTES + Limits.MAX_ATTRIBUTE_BYTES) + 1024;
+    /** One record: its winner, and a loser that may be a request with its body in Base64 and its attributes escaped. */
+    static final int MAX_REQUEST_BYTES = 3 * (Limits.MAX_BODY_BYTES + Limits.MAX_ATTRIBUTE_BYTES);
+
     private static final int MAX_RECORD_COUNT = 1000;
     private static final int MAX_CONCURRENT_CALLS = 64;
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -102,7 +106,7 @@ final class ReinsertionRoutes {
         }
     }
 
-    private static List<ConflictRecord> decodeRecords(byte[] body) {
+    static List<ConflictRecord> decodeRecords(byte[] body) {
         var conflicts = new ArrayList<ConflictRecord>();
         try {
             for (ByteReader reader = PartitionPage.createVersionedReader(body); reader.hasRemaining(); ) {
@@ -125,12 +129,20 @@ final class ReinsertionRoutes {
                 && conflict.loserVersion().timestamp() > 0
                 && conflict.bodyState() != ConflictRecord.BodyState.PENDING
                 && (conflict.bodyState() != ConflictRecord.BodyState.NOT_EVALUATED
-                        || AttributeRules.isValidJson(
-                                new String(conflict.loserContent().body(), UTF_8)));
+                        || isValidRequest(conflict.loserContent().body()));
         if (!isValid) {
             throw new MalformedDataException(
                     "expected a positive timestamp, and complete, uncompressed contents with JSON user attributes: id="
                             + ConflictId.fromRecord(conflict));
+        }
+    }
+
+    // A body in Base64 can exceed the string length that AttributeRules accepts.
+    private static boolean isValidRequest(byte[] json) {
+        try {
+            return !ApiJson.MAPPER.readTree(new String(json, UTF_8)).isMissingNode();
+        } catch (JsonProcessingException | NumberFormatException _) {
+            return false;
         }
     }
 

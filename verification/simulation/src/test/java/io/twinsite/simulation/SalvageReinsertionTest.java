@@ -23,6 +23,7 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -230,10 +231,20 @@ class SalvageReinsertionTest {
                 .containsExactly("RECOVERY: forked < current");
     }
 
-    @Test
-    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsQueuedLoserWhoseSiteHasWrittenKeyAgain(boolean isOtherSiteRestored) {
         putBody(EAST, keys.get(0), "initial");
+        List<SimulatedNode> westNodes = cluster.getNodes(WEST);
+        List<NodeDisks> westDisks = westNodes.stream().map(this::copyDisks).toList();
+        IntStream.range(0, 50).forEach(_ -> putBody(WEST, keys.get(1), "shipped"));
         stopStaleNode();
+        if (isOtherSiteRestored) {
+            // The new stream repeats sequences that the stale node has received.
+            westNodes.forEach(node -> node.replaceDisks(westDisks.get(westNodes.indexOf(node))));
+            westNodes.forEach(SimulatedNode::startProcess);
+            cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        }
         Runnable healLink = scenario.cutLink();
         putBody(WEST, keys.get(0), "loser");
         putBody(EAST, keys.get(0), "winner");
@@ -382,20 +393,7 @@ class SalvageReinsertionTest {
 
     @Test
     void recordsNoReplacedWriteThatOtherSiteHasApplied() {
-        putBody(EAST, keys.get(0), "initial");
-        stopStaleNode();
-        Runnable restoreAcknowledgements =
-                cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() == WEST && receiver.site() == EAST);
-        List.of("first", "second").forEach(body -> putBody(EAST, keys.get(0), body));
-        cluster.getScheduler().runFor(Duration.ofMillis(500));
-        assertBody(keys.get(0), "second");
-        putBody(WEST, keys.get(0), "remote");
-        recoverOnStaleNode();
-        restoreAcknowledgements.run();
-        cluster.getScheduler().runFor(Duration.ofSeconds(20));
-        putBody(EAST, keys.get(0), "later");
-
-        reinsertSalvagedItems();
+        reinsertAppliedUnacknowledgedWrites();
 
         assertThat(currentNodes.getFirst().getSalvage().listWrites())
                 .map(write -> decodeBody(write.content()))
@@ -403,6 +401,14 @@ class SalvageReinsertionTest {
         assertThat(listConflicts())
                 .map(conflict -> decodeBody(conflict.loserContent()))
                 .doesNotContain("first");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "records of applied writes")
+    void recordsNoLastWriteThatOtherSiteHasApplied() {
+        reinsertAppliedUnacknowledgedWrites();
+
+        assertThat(listConflicts()).as("records of applied writes").isEmpty();
     }
 
     @Test
@@ -521,6 +527,23 @@ class SalvageReinsertionTest {
         assertThat(listConflicts())
                 .map(conflict -> decodeBody(conflict.loserContent()))
                 .containsExactly("unshipped");
+    }
+
+    private void reinsertAppliedUnacknowledgedWrites() {
+        putBody(EAST, keys.get(0), "initial");
+        stopStaleNode();
+        Runnable restoreAcknowledgements =
+                cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() == WEST && receiver.site() == EAST);
+        List.of("first", "second").forEach(body -> putBody(EAST, keys.get(0), body));
+        cluster.getScheduler().runFor(Duration.ofMillis(500));
+        assertBody(keys.get(0), "second");
+        putBody(WEST, keys.get(0), "remote");
+        recoverOnStaleNode();
+        restoreAcknowledgements.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(0), "later");
+
+        reinsertSalvagedItems();
     }
 
     private void createConflict(Key key) {

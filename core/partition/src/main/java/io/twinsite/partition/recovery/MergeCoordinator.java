@@ -38,6 +38,7 @@ public final class MergeCoordinator {
     private final StreamIdentity identity;
     private final DocumentWriter documents;
     private final LockManager locks;
+    private final Runnable peerStreamListener;
     private final DocumentScan scan;
     private final ScanAdmission scanAdmission;
     private final DisplacedVersions displacedVersions;
@@ -46,13 +47,20 @@ public final class MergeCoordinator {
     private Barrier barrier;
     private boolean isPollScheduled;
 
+    /** {@code peerStreamListener} runs within the entry that adopts a new stream ID of the other site. */
     public MergeCoordinator(
-            LeaderState state, MergeState merge, StreamIdentity identity, DocumentWriter documents, LockManager locks) {
+            LeaderState state,
+            MergeState merge,
+            StreamIdentity identity,
+            DocumentWriter documents,
+            LockManager locks,
+            Runnable peerStreamListener) {
         this.state = state;
         this.merge = merge;
         this.identity = identity;
         this.documents = documents;
         this.locks = locks;
+        this.peerStreamListener = peerStreamListener;
         this.scan = new DocumentScan(state);
         this.scanAdmission = new ScanAdmission(state);
         this.displacedVersions = new DisplacedVersions(state, merge);
@@ -100,6 +108,7 @@ public final class MergeCoordinator {
 
     /** Restarts the merge, or joins one, because the other side has a new stream ID. */
     public void onPeerStreamReplaced() {
+        peerStreamListener.run();
         clockHistory.sendEcho();
         boolean isIntactSide = !merge.isMerging() || merge.isIntactSide();
         merge.markPeerStreamReplaced(isIntactSide);

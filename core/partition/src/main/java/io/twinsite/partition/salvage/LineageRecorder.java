@@ -43,6 +43,11 @@ public final class LineageRecorder {
         }
     }
 
+    /** Call it within the entry that adopts a new inbound stream, whose sequences may repeat those of the previous one. */
+    public void startInboundBranch() {
+        startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
+    }
+
     /** Returns the timestamp up to which this history holds every write of a replica with {@code discardedLineage}. */
     long findRetainedTimestamp(Lineage discardedLineage) {
         return loadLineage().findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
