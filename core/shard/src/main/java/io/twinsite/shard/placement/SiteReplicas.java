@@ -171,14 +171,14 @@ public final class SiteReplicas {
                 .map(FollowerStatus::nodeId);
         List<Integer> remainingNodes = Stream.concat(Stream.of(leader.node()), followers)
                 .filter(node -> !nodes.contains(node)
-                        && !isRecovering(node, leader.status().groupId()))
+                        && hasReportedRecovery(node, leader.status().groupId()))
                 .toList();
         return membership.isQuorum(remainingNodes::contains);
     }
 
-    /** The leader knows how much of the log a follower holds, but not how much of it the follower has applied. */
-    private boolean isRecovering(int node, int partition) {
+    /** The leader's report shows neither how much of its log a follower has applied, nor whether it has since exited. */
+    private boolean hasReportedRecovery(int node, int partition) {
         return getReplicas(partition).stream()
-                .anyMatch(replica -> replica.node() == node && replica.status().isRecovering());
+                .anyMatch(replica -> replica.node() == node && !replica.status().isRecovering());
     }
 }

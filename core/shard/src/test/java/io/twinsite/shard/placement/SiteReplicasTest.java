@@ -9,6 +9,7 @@ import io.twinsite.raft.GroupStatus.Role;
 import io.twinsite.raft.Membership;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -36,15 +37,30 @@ class SiteReplicasTest {
                 .containsExactly(0);
     }
 
-    /** Node 1 leads the only partition, and both followers hold its whole log. */
+    /** The leader's report may precede the follower's exit. */
+    @Test
+    void countsNoFollowerWithoutReportTowardQuorum() {
+        var statusesByNode = createStatuses(false);
+        statusesByNode.remove(3);
+        var replicas = new SiteReplicas(1, statusesByNode);
+
+        assertThat(replicas.findPartitionsDependingOn(Set.of(2), Set.of())).containsExactly(0);
+        assertThat(replicas.findPartitionsDependingOn(Set.of(3), Set.of())).isEmpty();
+    }
+
     private static SiteReplicas createReplicas(boolean isNode3Replaying) {
+        return new SiteReplicas(1, createStatuses(isNode3Replaying));
+    }
+
+    /** Node 1 leads the only partition, and both followers hold its whole log. */
+    private static SortedMap<Integer, List<GroupStatus>> createStatuses(boolean isNode3Replaying) {
         var followers = List.of(
                 new FollowerStatus(2, 1, true, false, false, true), new FollowerStatus(3, 1, true, false, false, true));
         var statusesByNode = new TreeMap<Integer, List<GroupStatus>>();
         statusesByNode.put(1, List.of(createStatus(Role.LEADER, false, followers)));
         statusesByNode.put(2, List.of(createStatus(Role.FOLLOWER, false, List.of())));
         statusesByNode.put(3, List.of(createStatus(Role.FOLLOWER, isNode3Replaying, List.of())));
-        return new SiteReplicas(1, statusesByNode);
+        return statusesByNode;
     }
 
     private static GroupStatus createStatus(Role role, boolean isRecovering, List<FollowerStatus> followers) {
