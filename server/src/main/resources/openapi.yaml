@@ -1056,6 +1056,14 @@ components:
         changing_count: { type: integer, description: Partitions whose replicas or preferred leader are being changed now. }
         leaderless_count: { type: integer }
         nodes_without_space: { type: array, items: { type: string }, description: Nodes whose disks have no room for another replica. }
+        nodes_with_pending_salvage:
+          type: array
+          items: { type: string }
+          description: Leaving nodes whose removal waits until their salvage files are reinserted.
+        nodes_with_queued_writes:
+          type: array
+          items: { type: string }
+          description: Leaving nodes whose removal waits until they have answered their clients' queued writes.
         nodes:
           type: array
           items:

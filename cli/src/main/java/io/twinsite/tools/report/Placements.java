@@ -8,6 +8,7 @@ import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.terminal.Table;
 import io.twinsite.tools.terminal.Terminal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -38,7 +39,7 @@ public final class Placements {
                                 describeSubject.apply(site),
                                 site.changingCount(),
                                 site.leaderlessCount(),
-                                describeMissingSpace(site)));
+                                describeWaitReasons(site)));
             }
             Polling.sleep(POLL_INTERVAL);
             site = readPlacement(client);
@@ -46,10 +47,16 @@ public final class Placements {
         return site;
     }
 
-    private static String describeMissingSpace(SitePlacement site) {
-        return site.nodesWithoutSpace().isEmpty()
-                ? ""
-                : " No disk space for more replicas on %s.".formatted(String.join(", ", site.nodesWithoutSpace()));
+    public static String describeWaitReasons(SitePlacement site) {
+        return formatReason("No disk space for more replicas on %s.", site.nodesWithoutSpace())
+                + formatReason(
+                        "Waiting for the reinsertion of salvage files on %s, which needs the link and cluster version 3.",
+                        site.nodesWithPendingSalvage())
+                + formatReason("Waiting for the responses to queued writes on %s.", site.nodesWithQueuedWrites());
+    }
+
+    private static String formatReason(String template, List<String> nodes) {
+        return nodes.isEmpty() ? "" : " " + template.formatted(String.join(", ", nodes));
     }
 
     public static String describeNode(SitePlacement.NodePlacement node) {

@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.protocol.http.SitePlacement;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.report.Placements;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,8 @@ class PendingSalvageIT {
             assertThat(files).anyMatch(file -> file.toString().endsWith(".pending"));
         }
         assertThat(readState()).as("state of a node with pending salvage files").isEqualTo(MemberState.LEAVING);
+        assertThat(Placements.describeWaitReasons(Placements.readPlacement(CLUSTER.getClient("west"))))
+                .contains("salvage files on west-1");
 
         CLUSTER.getNode("west-1").kill();
         CLUSTER.startNodes("west-1");

@@ -9,6 +9,8 @@ import java.util.Optional;
  *
  * @param changingCount the partitions whose replicas or preferred leader are being changed now
  * @param nodesWithoutSpace the nodes that get no more replicas, because their disks would become full
+ * @param nodesWithPendingSalvage the leaving nodes whose removal waits until their salvage files are reinserted
+ * @param nodesWithQueuedWrites the leaving nodes whose removal waits until they have answered their clients' writes
  */
 public record SitePlacement(
         String site,
@@ -16,10 +18,14 @@ public record SitePlacement(
         int changingCount,
         int leaderlessCount,
         List<NodePlacement> nodes,
-        List<String> nodesWithoutSpace) {
+        List<String> nodesWithoutSpace,
+        List<String> nodesWithPendingSalvage,
+        List<String> nodesWithQueuedWrites) {
     public SitePlacement {
-        // A response from release 0.2.0 or earlier lacks this component.
+        // A response from release 0.2.0 or earlier lacks these components.
         nodesWithoutSpace = Objects.requireNonNullElse(nodesWithoutSpace, List.of());
+        nodesWithPendingSalvage = Objects.requireNonNullElse(nodesWithPendingSalvage, List.of());
+        nodesWithQueuedWrites = Objects.requireNonNullElse(nodesWithQueuedWrites, List.of());
     }
 
     /** One present or former node. */

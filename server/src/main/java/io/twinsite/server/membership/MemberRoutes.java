@@ -17,12 +17,12 @@ import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import io.twinsite.shard.placement.InitialPlacement;
-import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.ReceiverSpace;
 import io.twinsite.shard.placement.SiteReplicas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,7 +33,7 @@ record MemberRoutes(
         MemberRegistry registry,
         MemberExchange exchange,
         ReplicaControl control,
-        PlacementCoordinator coordinator,
+        PlacementService placement,
         Supplier<Set<Integer>> impairedNodes) {
     List<Route> getRoutes() {
         return List.of(
@@ -135,10 +135,21 @@ record MemberRoutes(
         return new SitePlacement(
                 services.self().site().getName(),
                 replicas.getPartitionCount(),
-                coordinator.countChangingPartitions(replicas),
+                placement.getCoordinator().countChangingPartitions(replicas),
                 replicas.countLeaderlessPartitions(),
                 nodes,
-                nodesWithoutSpace);
+                nodesWithoutSpace,
+                listLeavingNodes(placement::isAwaitingSalvage),
+                listLeavingNodes(placement::hasQueuedWrites));
+    }
+
+    private List<String> listLeavingNodes(IntPredicate filter) {
+        return registry.getSiteEntries().values().stream()
+                .filter(entry -> entry.state() == MemberState.LEAVING)
+                .map(entry -> entry.member().name())
+                .filter(name -> filter.test(name.number()))
+                .map(NodeName::toString)
+                .toList();
     }
 
     private int parseNode(String text) {

@@ -86,7 +86,7 @@ public final class MembershipService {
                                         registry,
                                         exchange,
                                         control,
-                                        placement.getCoordinator(),
+                                        placement,
                                         () -> addExitingNodes(impairedNodes.get()))
                                 .getRoutes().stream(),
                         new RecoveryRoutes(services, registry, control).getRoutes().stream())

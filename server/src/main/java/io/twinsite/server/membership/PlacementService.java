@@ -10,7 +10,6 @@ import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.PlacementCoordinator.Plan;
 import io.twinsite.shard.placement.PlacementCoordinator.SiteMember;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +36,8 @@ final class PlacementService {
     private final Procedure<NodeId, Boolean> salvageQuery;
     private final Set<Integer> removedNodes = new HashSet<>();
 
-    /** Until when the removal of each node with pending salvage files waits for it to reconnect. */
-    private final Map<Integer, Deadline> salvageDeadlines = new HashMap<>();
+    /** Until when the removal of each node with pending salvage files waits for it to reconnect. Read by requests. */
+    private final Map<Integer, Deadline> salvageDeadlines = new ConcurrentHashMap<>();
 
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
@@ -62,6 +62,15 @@ final class PlacementService {
 
     boolean hasPendingSalvage() {
         return !services.storage().getSalvage().listPendingFiles().isEmpty();
+    }
+
+    boolean isAwaitingSalvage(int node) {
+        Deadline deadline = salvageDeadlines.get(node);
+        return deadline != null && !deadline.hasExpired();
+    }
+
+    boolean hasQueuedWrites(int node) {
+        return services.leaders().getRetainedNodes().containsNode(node);
     }
 
     void executePlanIfDue() {
@@ -109,8 +118,7 @@ final class PlacementService {
     // Peers and SDKs disconnect from a removed node, so its removal waits until it has answered its queued writes.
     private void completeRemovals() {
         var nodesByRetention = evacuatedNodes.stream()
-                .collect(Collectors.partitioningBy(node ->
-                        services.leaders().getRetainedNodes().containsNode(node) || mayHavePendingSalvage(node)));
+                .collect(Collectors.partitioningBy(node -> hasQueuedWrites(node) || mayHavePendingSalvage(node)));
         nodesByRetention.getOrDefault(false, List.of()).forEach(this::completeRemoval);
         evacuatedNodes = nodesByRetention.getOrDefault(true, List.of());
     }
@@ -122,8 +130,7 @@ final class PlacementService {
             return false;
         }
         boolean isAnswerMissing = !querySalvage(node);
-        Deadline deadline = salvageDeadlines.get(node);
-        return isAnswerMissing || (deadline != null && !deadline.hasExpired());
+        return isAnswerMissing || isAwaitingSalvage(node);
     }
 
     /** Returns false if the node got the query and has not answered. One that is down, or of release 0.2.0, cannot be asked. */
