@@ -32,4 +32,10 @@ asks nothing.
 
 If no reachable replica there has seen the forgotten writes, or none answers within 3 s, the restore looks like a power loss.
 
-**Test.** `StaleReadTest`.
+**One restart beside a site without a leader.** An independent test showed that the restart of one node then delayed reads by 3 s
+when it led again: the interim leader could complete no handshake, so it confirmed nobody. A leader whose own history was confirmed
+at its election now logs a header flag when a follower has recovered, which confirms like a handshake. That leader already serves
+on the same evidence. A leader that starts unconfirmed clears the flag in its first entry, so restored disks confirm nothing. The
+flag needs cluster version 3.
+
+**Tests.** `StaleReadTest` and `RestartBesideLeaderlessSiteTest`.

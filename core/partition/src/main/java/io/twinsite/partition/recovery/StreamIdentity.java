@@ -34,14 +34,19 @@ public final class StreamIdentity {
     private static final long VERSION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final LeaderState state;
+    private final boolean hasStartedConfirmed;
     private long branchId;
 
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
         this.state = state;
         this.branchId = Math.max(createIdAfter(state.getValue(HeaderField.BRANCH_ID)), EMPTY_BRANCH_ID + 1);
-        if (state.getLog().isHistoryUnconfirmed()
-                || !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        this.hasStartedConfirmed = !state.getLog().isHistoryUnconfirmed();
+        if (!hasStartedConfirmed && state.getValue(HeaderField.IS_HISTORY_CONFIRMED)) {
+            // The flag may come from an old disk, so this leadership's first entry clears it.
+            state.setValue(HeaderField.IS_HISTORY_CONFIRMED, false);
+        }
+        if (!hasStartedConfirmed || !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
             startFeedEpoch();
         }
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
@@ -60,15 +65,21 @@ public final class StreamIdentity {
         return (streamId & STARTED_EMPTY_FLAG) != 0;
     }
 
-    /** Returns whether the leader that proposed the entry which produced {@code header} had completed its handshakes. */
+    /**
+     * Returns whether the leader that proposed the entry which produced {@code header} had completed its handshakes, or
+     * had started with a confirmed history.
+     */
     public static boolean isProposerVerified(PartitionHeader header) {
-        return header.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT;
+        return header.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT
+                || header.getValue(HeaderField.IS_HISTORY_CONFIRMED);
     }
 
     /** Logs an entry from which restarted replicas learn {@link #isProposerVerified}, if it holds. */
     public void logVerification() {
         if (isTargetVerified()) {
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
+        } else if (hasStartedConfirmed && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+            state.setValue(HeaderField.IS_HISTORY_CONFIRMED, true);
         }
     }
 

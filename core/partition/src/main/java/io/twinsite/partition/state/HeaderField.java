@@ -161,7 +161,10 @@ public sealed interface HeaderField {
     /** The latest of this site's forgotten writes that the other site had received. From cluster version 3. */
     Timestamp RETURNED_TIMESTAMP = new Timestamp(54);
 
-    int FIELD_COUNT = 55;
+    /** Whether the leader's history was confirmed when its leadership began. From cluster version 3. */
+    Flag IS_HISTORY_CONFIRMED = new Flag(55);
+
+    int FIELD_COUNT = 56;
 
     int index();
 
