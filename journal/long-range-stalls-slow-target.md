@@ -11,8 +11,8 @@ nothing, so a failover loses all of it or none. Local writes to keys whose bodie
 such a write and its successor would make the successor lose after its predecessor had counted as applied. Shorter ranges
 would have omitted fewer bodies, and would not split those that the backlog has already discarded.
 
-A review of this fix found that a holder's write waited too, so its lock could expire. It now passes, and its key's waiting
-writes get a retryable refusal, because they must not land after it.
+A review of this fix found that a holder's write waited too, so its lock could expire. It now passes, unless writes
+wait for its key: see [a refused write replaced the holder's](refused-write-replaced-holders.md).
 
 **Cost.** While a range spans turns, more than 128 waiting writes to its keys get a retryable refusal, and the shard's other
 ranges wait.

@@ -120,7 +120,7 @@ final class PartitionLeader {
                 conflicts.getWinners(),
                 resolver::resolveMutation));
 
-        rangeGuard = new RangeGuard(state, this::submit, locks::isReleaseByHolder);
+        rangeGuard = new RangeGuard(state, this::submit, locks);
         conflictPurger = new ConflictPurger(state, replies, conflicts);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
         var mergeCoordinator =

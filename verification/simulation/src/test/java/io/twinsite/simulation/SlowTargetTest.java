@@ -2,7 +2,10 @@ package io.twinsite.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Content;
+import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
+import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
@@ -16,14 +19,18 @@ import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Profile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that are 100 times slower than a server's catch up on a backlog of replaced bodies. */
 class SlowTargetTest {
     private static final int SMALL_WRITE_COUNT = 2000;
     private static final int LARGE_WRITE_COUNT = 600;
+    private static final int WAITING_REQUEST_LIMIT = 128;
 
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS.withBacklogBudget(64 << 10));
@@ -55,8 +62,9 @@ class SlowTargetTest {
         assertThat(countLosers()).isLessThan(LARGE_WRITE_COUNT);
     }
 
+    /** A client repeats a refused write, which would then replace the holder's without a conflict record. */
     @Test
-    void acceptsHoldersWriteAheadOfWritesThatWaitForRange() {
+    void logsWritesThatWaitForRangeAsLostToHolder() {
         Runnable healLink = writeBacklog(/* smallWriteCount= */ 0);
         var key = ScenarioCluster.createKey(0);
         scenario.putDocument(Site.WEST, 0);
@@ -73,9 +81,51 @@ class SlowTargetTest {
 
         scenario.waitUntil(() -> !holderResponses.isEmpty());
         assertThat(holderResponses.getFirst()).isInstanceOf(Response.Written.class);
-        assertThat(responses)
-                .hasSize(200)
+        scenario.waitUntil(() -> responses.size() == 200);
+        assertThat(responses.subList(0, 200 - WAITING_REQUEST_LIMIT))
                 .allMatch(response -> ScenarioCluster.hasError(response, ErrorCode.OVERLOADED));
+        assertThat(responses.subList(200 - WAITING_REQUEST_LIMIT, 200))
+                .allMatch(response -> ScenarioCluster.hasError(response, ErrorCode.LOST_TO_HOLDER));
+        scenario.waitUntilQuiescent();
+        assertThat(countLosers()).isEqualTo(LARGE_WRITE_COUNT + WAITING_REQUEST_LIMIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspendsExpiryOnlyWhileHoldersWriteWaitsForRange(boolean isUpdateValid) {
+        var key = ScenarioCluster.createKey(0);
+        var version = ((Response.Written) scenario.putDocument(Site.WEST, 0)).version();
+        var lock = (Response.LockGranted) scenario.executeRequest(Site.WEST, new Request.Lock(key, 1000));
+        var leader = getTargetLeader();
+        var elided = new Mutation(1, Mutation.Kind.ELIDED, key, version, VersionVector.EMPTY, Content.EMPTY, 0);
+        leader.partition().getRangeGuard().suspendCommit(List.of(elided));
+
+        var put = new Update.Put(0, new byte[1]);
+        var responses = new ArrayList<Response>();
+        var holderResponses = new ArrayList<Response>();
+        leader.partition().submit(new Request.Write(key, put, Condition.NONE), responses::add);
+        leader.partition()
+                .submit(
+                        new Request.Write(
+                                key,
+                                isUpdateValid ? put : new Update.Increment(1, false, 0),
+                                Condition.ofCas(lock.token())),
+                        holderResponses::add);
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        leader.process()
+                .deliverInput(
+                        cluster.getGroup(Site.WEST, key).partition(),
+                        _ -> leader.partition().getRangeGuard().resumeCommit());
+        cluster.getScheduler().runFor(Duration.ofMillis(200));
+
+        assertThat(holderResponses)
+                .singleElement()
+                .isInstanceOf(isUpdateValid ? Response.Written.class : Response.Failure.class);
+        assertThat(responses)
+                .singleElement()
+                .matches(response -> isUpdateValid
+                        ? ScenarioCluster.hasError(response, ErrorCode.LOST_TO_HOLDER)
+                        : response instanceof Response.Written);
     }
 
     @Test

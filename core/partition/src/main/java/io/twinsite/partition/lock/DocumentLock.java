@@ -57,6 +57,9 @@ final class DocumentLock {
     private TimerQueue.@Nullable Timer expiryTimer;
     private @Nullable QueuedLock queuedLock;
 
+    /** The holder's requests that arrived before the expiry and have yet to execute. */
+    private int waitingReleaseCount;
+
     /**
      * A lock request that waits for the entries before {@code position}. It is not replicated: after a failover no
      * client would receive its token.
@@ -129,9 +132,20 @@ final class DocumentLock {
     }
 
     void expireIfDue() {
-        if (isLocked() && clock.getNanos() >= lockRecord.expiryNanos) {
+        if (isLocked() && waitingReleaseCount == 0 && clock.getNanos() >= lockRecord.expiryNanos) {
             expireLock();
         }
+    }
+
+    /** Keeps the lock from expiring until the returned action runs. */
+    Runnable suspendExpiry() {
+        waitingReleaseCount++;
+        return () -> {
+            waitingReleaseCount--;
+            if (!state.isClosed()) {
+                expireIfDue();
+            }
+        };
     }
 
     /** Grants the lock now or, if there is a queue, after its present entries. No lock may be held or queued. */
@@ -241,7 +255,7 @@ final class DocumentLock {
             if (!isHeldBy(token)) {
                 return;
             }
-            if (state.getContext().getRemoteClocks().hasReached(remoteExpiry)) {
+            if (waitingReleaseCount == 0 && state.getContext().getRemoteClocks().hasReached(remoteExpiry)) {
                 expireLock();
             } else {
                 expireByRemoteClock(token);

@@ -82,6 +82,12 @@ public final class LockManager {
         };
     }
 
+    /** Keeps a lock on {@code key} that has not yet expired from expiring until the returned action runs. */
+    public Runnable suspendExpiry(Key key) {
+        var lock = findLock(key);
+        return lock == null ? () -> {} : lock.suspendExpiry();
+    }
+
     /** Returns about the size of the contents that a holder's write or unlock would log. */
     public int estimateReleaseBytes(Request request) {
         var lock = locks.get(request.key());

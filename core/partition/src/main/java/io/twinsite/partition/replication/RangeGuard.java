@@ -5,6 +5,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import java.util.ArrayDeque;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Keeps a range of rule 9 atomic while its resolution spans several turns. Nothing of it is proposed meanwhile, and no
@@ -28,23 +28,19 @@ public final class RangeGuard {
             "too many writes wait for the other site's writes to their documents: request_count exceeds limit="
                     + MAX_WAITING_REQUESTS);
 
-    private static final Response.Failure OVERTAKEN_BY_HOLDER = new Response.Failure(
-            ErrorCode.OVERLOADED,
-            "the lock holder's request arrived while this one waited for the other site's writes");
+    /** Leaves room for the holder of each waiting request's document. */
+    private static final int MAX_WAITING_REQUESTS_FOR_HOLDER = 2 * MAX_WAITING_REQUESTS;
 
-    private record Waiter(Request request, Consumer<Response> callback) {}
+    private record Waiter(Request request, Consumer<Response> callback, Runnable onReleased) {}
 
     private final LeaderState state;
     private final BiConsumer<Request, Consumer<Response>> submitter;
-    private final Predicate<Request> isReleaseByHolder;
+    private final LockManager locks;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Key> guardedKeys = new HashSet<>();
 
-    public RangeGuard(
-            LeaderState state,
-            BiConsumer<Request, Consumer<Response>> submitter,
-            Predicate<Request> isReleaseByHolder) {
-        this.isReleaseByHolder = isReleaseByHolder;
+    public RangeGuard(LeaderState state, BiConsumer<Request, Consumer<Response>> submitter, LockManager locks) {
+        this.locks = locks;
         this.state = state;
         this.submitter = submitter;
     }
@@ -70,13 +66,15 @@ public final class RangeGuard {
         if (guardedKeys.isEmpty() || request instanceof Request.Get || !guardedKeys.contains(request.key())) {
             return false;
         }
-        // The writes of the range are still in a locked document's queue, so the holder's precedes them all.
-        if (isReleaseByHolder.test(request)) {
-            refuseWaiters(request.key());
+        // The writes of the range are still in a locked document's queue, so the holder's may precede them all. It
+        // follows the waiting writes, which must join that queue to lose to it. No response precedes the range's end.
+        boolean isHolder = locks.isReleaseByHolder(request);
+        if (isHolder
+                && waiters.stream().noneMatch(waiter -> waiter.request().key().equals(request.key()))) {
             return false;
         }
-        if (waiters.size() < MAX_WAITING_REQUESTS) {
-            waiters.add(new Waiter(request, callback));
+        if (waiters.size() < (isHolder ? MAX_WAITING_REQUESTS_FOR_HOLDER : MAX_WAITING_REQUESTS)) {
+            waiters.add(new Waiter(request, callback, isHolder ? locks.suspendExpiry(request.key()) : () -> {}));
         } else {
             callback.accept(TOO_MANY_WAITING);
         }
@@ -86,14 +84,6 @@ public final class RangeGuard {
     /** Redirects the waiting requests. The leadership must have ended. */
     public void close() {
         releaseWaiters();
-    }
-
-    // They arrived under the lock, and would otherwise replace the holder's write instead of losing to it.
-    private void refuseWaiters(Key key) {
-        Predicate<Waiter> hasKey = waiter -> waiter.request().key().equals(key);
-        List<Waiter> refused = waiters.stream().filter(hasKey).toList();
-        waiters.removeIf(hasKey);
-        refused.forEach(waiter -> waiter.callback().accept(OVERTAKEN_BY_HOLDER));
     }
 
     private void releaseWaiters() {
@@ -107,6 +97,7 @@ public final class RangeGuard {
             } else {
                 submitter.accept(waiter.request(), waiter.callback());
             }
+            waiter.onReleased().run();
         }
     }
 }
