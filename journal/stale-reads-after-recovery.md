@@ -36,6 +36,7 @@ If no reachable replica there has seen the forgotten writes, or none answers wit
 when it led again: the interim leader could complete no handshake, so it confirmed nobody. A leader whose own history was confirmed
 at its election now logs a header flag when a follower has recovered, which confirms like a handshake. That leader already serves
 on the same evidence. A leader that starts unconfirmed clears the flag in its first entry, so restored disks confirm nothing. The
-flag needs cluster version 3.
+flag needs cluster version 3. A leader also logged no confirmation for a follower that it admitted before any request for a report
+had arrived. It now does, at every version.
 
 **Tests.** `StaleReadTest` and `RestartBesideLeaderlessSiteTest`.

@@ -26,7 +26,7 @@ final class Leader {
     /** The replicas to notify once their removal is committed. */
     private final List<Peer> removedPeers = new ArrayList<>();
 
-    /** The replicas that requested a report, and have not acknowledged an append as recovered since. */
+    /** The replicas that requested a report or needed a barrier, and have not acknowledged an append as recovered since. */
     private final Set<Peer> reportRecipients = new HashSet<>();
 
     /** The replicas whose present process {@link #nameRecoveredProcess} has checked. */
@@ -117,6 +117,7 @@ final class Leader {
                 replica.stateMachine.onFollowerRecovered();
             }
             if (follower.needsBarrier()) {
+                reportRecipients.add(sender);
                 follower.setBarrierIndex(appendBarrier(sender.nodeId, sender.getBootNonce(replica.groupId)));
             } else if (follower.getQuorumIndex() >= termStartIndex) {
                 nameRecoveredProcess(sender);
