@@ -6,9 +6,9 @@
 
 **Cause.** The charge uses the attribute's size at admission, and the holder's write goes ahead of the queue.
 
-**Fix.** A stored attribute is valid JSON, so `FieldLocator` finds the edited fields without parsing the others. An edit of a 60 KB attribute now takes 0.12 to 0.25 ms on a loaded machine. Every queued edit inside a local attribute is charged at least 0.18 ms, whatever the attribute's size.
+**Fix.** A stored attribute is valid JSON, so `FieldLocator` finds the edited fields without parsing the others. An edit of a 60 KB attribute now takes 0.12 to 0.31 ms on a loaded machine. Every queued edit inside a local attribute is charged at least 0.34 ms, whatever the attribute's size. An independent test of that fix had the holder store an array, which was still parsed for each edit; an edit now fails on the first byte of such a value.
 
-**Cost.** A shard queues about 34,000 such edits instead of about 400,000.
+**Cost.** A shard queues about 17,500 such edits instead of about 400,000.
 
 **Rejected.** Charging for the old parse of 64 KiB would refuse edits beyond about 2,700 per shard. Refusing the holder's write would break its own guarantee. A parse that consecutive entries share is lost whenever one of them fails.
 

@@ -32,11 +32,13 @@ final class FieldLocator {
         }
     }
 
-    /** Returns the root of {@code text}, or null unless that is an object. Every path must consist of field names. */
+    /** Returns the root of {@code text}, or null if it is truncated. Every path must consist of field names. */
     static @Nullable JsonValue locateFields(byte[] text, SearchKeys keys) {
         var locator = new FieldLocator(text, keys);
         try {
-            return locator.skipWhitespace() == '{' ? locator.readValue(0) : null;
+            return locator.skipWhitespace() == '{'
+                    ? locator.readValue(0)
+                    : new JsonValue(new Slice(text, locator.offset, text.length), null);
         } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
             // The text is not JSON after all, which the scanner reports.
             return null;

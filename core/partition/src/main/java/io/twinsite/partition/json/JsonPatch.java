@@ -33,7 +33,7 @@ public final class JsonPatch {
     }
 
     /**
-     * Replaces the validating pass over the body with a faster one, or returns false unless the body is an object.
+     * Replaces the validating pass over the body with a faster one, and returns whether that succeeded.
      * Requires that the body is valid JSON, and that the edits only set and remove fields.
      */
     public boolean tryLocateFields() {

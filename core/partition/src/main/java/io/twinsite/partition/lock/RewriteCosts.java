@@ -26,7 +26,7 @@ final class RewriteCosts {
      * The least charge of an edit inside a local attribute, which the holder may enlarge. Locating a field in attributes of
      * the maximum size takes about as long as logging this many bytes, and a batch logs them only once.
      */
-    private static final int MIN_LOCAL_FIELD_EDIT_BYTES = 10 << 10;
+    private static final int MIN_LOCAL_FIELD_EDIT_BYTES = 20 << 10;
 
     /** The fixed cost of a write covers a smaller rewrite. */
     private static final int MIN_CHARGED_BYTES = 256;

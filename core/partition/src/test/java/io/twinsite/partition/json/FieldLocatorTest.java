@@ -47,7 +47,19 @@ class FieldLocatorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "[{}]", "1", "{", "{\"a", "{\"\\uZZZZ\":1}", "{\"a\":{\"b\":1}", "{\"b\":[}"})
+    @ValueSource(strings = {"[{}]", " [] ", "1", "null", "\"{}\""})
+    void failsLikeScannerOnValueThatIsNoObject(String text) {
+        for (int caseIndex = 0; caseIndex < 100; caseIndex++) {
+            var edits = List.of(createEdit());
+            var patch = createPatch(text, edits);
+
+            assertThat(patch.tryLocateFields()).isTrue();
+            assertThat(applyEdits(patch, edits)).isEqualTo(applyEdits(createPatch(text, edits), edits));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{", "{\"a", "{\"\\uZZZZ\":1}", "{\"a\":{\"b\":1}", "{\"b\":[}"})
     void leavesOtherTextToScanner(String text) {
         assertThat(createPatch(text, List.of(createEdit())).tryLocateFields()).isFalse();
     }

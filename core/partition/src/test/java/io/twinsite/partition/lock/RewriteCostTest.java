@@ -92,12 +92,30 @@ class RewriteCostTest {
     }
 
     @Test
+    void boundsDrainOfEditsInsideAttributeThatHolderMakesArray() {
+        east.putDocument(KEY, "{}");
+        long token = east.lockDocument(KEY);
+        int editCount = 1000;
+        queueEdits("_scans.first", editCount);
+        String json = IntStream.range(0, 7000)
+                .mapToObj(index -> "\"" + Integer.toString(index, Character.MAX_RADIX) + "\":1")
+                .collect(Collectors.joining(",", "[{", "}]"));
+        var replacement = createEdit(KEY, AttributeEdit.ofUpsert("_scans", json));
+
+        long drainBytes = measureAllocatedBytes(new Request.Write(KEY, replacement.update(), Condition.ofCas(token)));
+
+        assertThat(east.getStatus().deferredCount()).isZero();
+        assertThat(east.getMetadata(KEY).localAttributes().findJson("_scans")).isEqualTo(json);
+        assertThat(drainBytes).as("allocated bytes of the drain").isLessThan(4L * editCount * json.length());
+    }
+
+    @Test
     void chargesEditInsideSmallLocalAttributeForItsEnlargement() {
         east.putDocument(KEY, "{}");
         east.lockDocument(KEY);
 
         assertThat(queueEdits("_scans.first", 40_000))
-                .isCloseTo(countWritesWithinBudget(10 << 10), Offset.offset(500L));
+                .isCloseTo(countWritesWithinBudget(20 << 10), Offset.offset(500L));
     }
 
     @Test
