@@ -39,7 +39,7 @@ Now only an initialized replica counts, and only when a snapshot or its removal 
 [lineage](salvage-fork-point.md) keeps a needless salvage from adding or [reviving](salvage-open-cases.md) records.
 
 **Cost.** A replica that has missed more than 64 restarts or outages and needs a snapshot is salvaged and raises the alert, even
-without a fork. Until then it does not count toward the quorum. The state record can be 0.6 KB longer.
+without a fork. The state record can be 0.6 KB longer.
 
 **Test.** `salvagesReplacedReplicasThatPrecedeAllTermBoundaries`, `salvagesMemberThatPrecedesAllTermBoundaries`,
 `salvagesNoReplicaThatCopiesLogBeforeAllTermBoundaries`.

@@ -2,13 +2,14 @@ package io.twinsite.raft;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the terms whose logs contradict this replica's committed entries. Several old disks can fork a group without
  * changing its history ID. The branches have different terms, because of {@link RecoveryEpochs#createTermAfterRestart}.
  *
- * <p>An entry that is not known to be committed counts too if no replica reported it after a restart, because another disk
- * has then reported in place of this one.
+ * <p>A fork that is only suspected {@link #needsSalvage needs a salvage}, after which the replica follows the leader. It must
+ * not refuse that leader, whose next commit may need it.
  */
 final class ForkDetector {
     private final Replica replica;
@@ -17,8 +18,11 @@ final class ForkDetector {
     /** The highest term whose leader's log is known to contradict a local committed entry, or 0. */
     private long forkedTerm;
 
-    /** {@link TermBoundaries#findOldestListedTerm} of the latest report. */
-    private long oldestReportedTerm;
+    /** {@link TermBoundaries#listPositions} of the latest report. */
+    private List<LogPosition> reportedPositions = List.of();
+
+    /** The end of the local log at its last salvage for a suspected fork. */
+    private @Nullable LogPosition salvagedLogEnd;
 
     ForkDetector(Replica replica) {
         this.replica = replica;
@@ -33,6 +37,20 @@ final class ForkDetector {
         return forkedTerm == replica.getTerm();
     }
 
+    /** Returns whether {@code message} would replace unsaved data that another branch may have committed. */
+    boolean needsSalvage(Message.FromLeader message) {
+        boolean isSuspected = switch (message) {
+            case Message.Append append -> findEndedTermIndex(append) != 0;
+            case Message.SnapshotOffer offer -> isForkSuspected(offer.boundaries());
+            default -> false;
+        };
+        return isSuspected && !log.getLastPosition().equals(salvagedLogEnd);
+    }
+
+    void markLogSalvaged() {
+        salvagedLogEnd = log.getLastPosition();
+    }
+
     /** Compares committed positions of one other log, highest first, with the local log. */
     void checkPositions(List<LogPosition> positions) {
         if (contradictsPositions(positions)) {
@@ -42,7 +60,7 @@ final class ForkDetector {
 
     /** As {@link #checkPositions}, for {@link TermBoundaries#listPositions}. */
     void checkBoundaries(List<LogPosition> positions) {
-        oldestReportedTerm = TermBoundaries.findOldestListedTerm(positions);
+        reportedPositions = positions;
         checkPositions(positions);
     }
 
@@ -54,38 +72,56 @@ final class ForkDetector {
 
     /** Returns whether another branch may have a term that follows every local committed entry. */
     boolean hasLaterBranch() {
-        return isTermOfLaterBranch(forkedTerm) || isUnverifiable(oldestReportedTerm);
+        return isTermOfLaterBranch(forkedTerm) || isForkSuspected(reportedPositions);
     }
 
     void forgetFork() {
         forkedTerm = 0;
-        oldestReportedTerm = 0;
+        reportedPositions = List.of();
+        salvagedLogEnd = null;
     }
 
     private boolean contradictsMessage(Message.FromLeader message) {
         if (message instanceof Message.Append append) {
             long index = append.previous().index();
-            long overlapCount = Math.min(append.entries().size(), log.getLastIndex() - index);
-            LogPosition previous = append.previous();
+            long overlapCount = Math.min(append.entries().size(), replica.getLastCommittedLogIndex() - index);
             for (int offset = 0; offset < overlapCount; offset++) {
-                var position = new LogPosition(append.entries().get(offset).term(), previous.index() + 1);
-                if (contradictsEntry(position.term(), position.index()) || continuesEndedTerm(previous, position)) {
+                if (contradictsEntry(append.entries().get(offset).term(), index + offset + 1)) {
                     return true;
                 }
-                previous = position;
             }
-            return contradictsEntry(append.previous().term(), index);
+            // An append cannot replace the entries that the state machine has applied.
+            long endedTermIndex = findEndedTermIndex(append);
+            return contradictsEntry(append.previous().term(), index)
+                    || (endedTermIndex != 0 && endedTermIndex <= replica.getAppliedIndex());
         }
         return message instanceof Message.SnapshotOffer offer
                 && (contradictsEntry(offer.position().term(), offer.position().index())
-                        || contradictsPositions(offer.boundaries())
-                        || isUnverifiable(TermBoundaries.findOldestListedTerm(offer.boundaries())));
+                        || contradictsPositions(offer.boundaries()));
     }
 
     private boolean contradictsPositions(List<LogPosition> positions) {
-        return positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()))
-                || IntStream.range(1, positions.size())
-                        .anyMatch(index -> continuesEndedTerm(positions.get(index), positions.get(index - 1)));
+        return positions.stream().anyMatch(position -> contradictsEntry(position.term(), position.index()));
+    }
+
+    private boolean isForkSuspected(List<LogPosition> boundaries) {
+        return isUnverifiable(TermBoundaries.findOldestListedTerm(boundaries))
+                || IntStream.range(1, boundaries.size())
+                        .anyMatch(index -> continuesEndedTerm(boundaries.get(index), boundaries.get(index - 1)));
+    }
+
+    /** Returns the index of the first local entry that continues a term which {@code append} ends, or 0. */
+    private long findEndedTermIndex(Message.Append append) {
+        LogPosition previous = append.previous();
+        long overlapCount = Math.min(append.entries().size(), log.getLastIndex() - previous.index());
+        for (int offset = 0; offset < overlapCount; offset++) {
+            var position = new LogPosition(append.entries().get(offset).term(), previous.index() + 1);
+            if (continuesEndedTerm(previous, position)) {
+                return position.index();
+            }
+            previous = position;
+        }
+        return 0;
     }
 
     /** Returns whether the local log continues the term of {@code previous}, although {@code next} ends it there. */

@@ -430,7 +430,11 @@ final class RaftGroup implements ReplicatedLog {
                     .formatted(replica.groupId, replica.getTerm(), sender.nodeId));
         }
         boolean isForked = recovery.forks.checkLeaderMessage(message);
-        if (replica.getMemberships().isKnown() && !isForked) {
+        if (!isForked && recovery.forks.needsSalvage(message)) {
+            // The replica keeps its data and its part in the quorum. The leader repeats the message.
+            leaveRoles();
+            salvage.saveWrites(recovery.forks::markLogSalvaged);
+        } else if (replica.getMemberships().isKnown() && !isForked) {
             election.onLeaderKnown();
             recordFirstLeader();
             follower.receive(sender, message);

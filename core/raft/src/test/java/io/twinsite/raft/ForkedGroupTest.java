@@ -167,6 +167,64 @@ class ForkedGroupTest {
         assertThat(cluster.getEventCount("salvage started")).isZero();
     }
 
+    @Test
+    void commitsWithReplicaThatPrecedesAllTermBoundariesBesideEmptyDisk() {
+        commitAndFlush(1);
+        Disk laggingDisk = cluster.getNode(3).copyDisk();
+        restartRepeatedly(100);
+        initialNodes.forEach(node -> node.compactLogs(true));
+        commitAndFlush(1);
+        List<Long> expectedValues = List.copyOf(cluster.getValues(1, GROUP));
+
+        restartBesideEmptyDisk(laggingDisk);
+
+        assertThat(cluster.commitValues(GROUP, 1)).isPositive();
+        assertThat(cluster.getValues(3, GROUP)).containsSequence(expectedValues);
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void commitsWithReplicaThatPrecedesAllTermBoundariesBesideStoppedNode() {
+        commitAndFlush(1);
+        for (int count = 0; count < 100; count++) {
+            initialNodes.forEach(node -> cluster.network.isolateNode(node.nodeId));
+            cluster.loop.advanceTime(DOWNTIME_MILLIS);
+            cluster.network.healLinks();
+            cluster.network.isolateNode(3);
+            cluster.commitValues(GROUP, 1);
+        }
+        cluster.loop.advanceTime(1_000);
+        initialNodes.forEach(SimulatedNode::flushEngine);
+        initialNodes.forEach(node -> node.compactLogs(true));
+
+        cluster.getNode(2).killProcess();
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+        cluster.network.healLinks();
+
+        assertThat(cluster.commitValues(GROUP, 1)).isPositive();
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void commitsWithReplicaThatContinuesEndedTermBesideEmptyDisk() {
+        commitAndFlush(1);
+        cluster.loop.advanceTime(1_000);
+        List<Disk> copies = copyInitialDisks();
+        cluster.commitValues(GROUP, 1);
+        Disk abandonedDisk = cluster.getNode(3).copyDisk();
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(20);
+        List<Long> expectedValues = List.copyOf(cluster.getValues(1, GROUP));
+        cluster.getNode(3).isOnAbandonedBranch = true;
+
+        restartBesideEmptyDisk(abandonedDisk);
+
+        assertThat(cluster.commitValues(GROUP, 1)).isPositive();
+        assertThat(cluster.getValues(3, GROUP)).containsSequence(expectedValues);
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false"})
     void salvagesForkedEntriesBeyondStoredCommitPosition(boolean hasElection, boolean isCompacted) {
@@ -204,6 +262,10 @@ class ForkedGroupTest {
 
         commitAndFlush(1);
         assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
+    private void restartBesideEmptyDisk(Disk disk) {
+        restartNodes(initialNodes, List.of(cluster.getNode(1).copyDisk(), Disk.createEmpty(), disk));
     }
 
     private void restartRepeatedly(int restartCount) {
