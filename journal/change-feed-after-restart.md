@@ -12,6 +12,8 @@
 
 **Rebuilt and moved replicas** had the same symptom, because a snapshot did not carry the ring. From cluster version 3 it starts with the partition's retained changes, in blocks of 32 KiB. The importer appends them to its shard's ring, where they displace the oldest changes as a log replay would, and stores its own reference in the header. An export copies up to 16 MiB into the heap until those blocks are sent.
 
+**A regression, kept.** An independent test moved a partition that filled its ring. Its old changes displaced the newest ones of the receiver's other partitions, whose recent cursors were then answered with `coalesced` lines. A ring evicts in the order of its appends, so only a merge by time could avoid that. Without the fix, every moved partition has that symptom. `keepsNewerChangesOfOtherPartitionsDuringImport` is expected to fail.
+
 **Limit.** A node whose `shard_count` changed starts without the changes of the partitions that moved to another shard.
 
 **Tests.** `ChangeFeedTest.retainsRecentChangesAcrossRestart`, `ChangeRingRestartTest`. For snapshots, `ChangeFeedTest.retainsRecentChangesAtReplicaFromSnapshot` and `retainsImportedChangesAndVersionsAcrossRestart`.

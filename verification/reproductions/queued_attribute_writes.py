@@ -16,10 +16,20 @@ WRITE_COUNT = 200
 NODES = ("east-1", "east-2", "east-3")
 
 
+def lock_document(cluster: Cluster, path: str) -> str:
+    """Returns the token. A lock is refused while the engine flushes the previous writes."""
+    deadline = time.monotonic() + 60
+    while (response := cluster.send_request("east-1", "POST", f"{path}/lock?ttl=30s"))[0] == 503:
+        require(time.monotonic() < deadline, f"lock was refused for 60 s: body={response[1][:300]!r}")
+        time.sleep(0.2)
+    require(response[0] == 200, f"lock failed: status={response[0]}, body={response[1][:300]!r}")
+    return str(json.loads(response[1])["token"])
+
+
 def queue_writes(cluster: Cluster, key: str, values: range) -> int:
     """Queues values in order under one lock until one is refused, unlocks, and returns the last accepted value."""
     path = f"/v1/documents/{key}"
-    token = cluster.fetch_json("east-1", "POST", f"{path}/lock?ttl=30s")["token"]
+    token = lock_document(cluster, path)
     last_value = values.start - 1
     for value in values:
         status, body = cluster.send_request(
@@ -30,7 +40,7 @@ def queue_writes(cluster: Cluster, key: str, values: range) -> int:
         require(status == 202, f"write was not queued: status={status}, body={body[:300]!r}")
         last_value = value
     require(last_value >= values.start, "an empty queue refused a write")
-    cluster.send_request("east-1", "DELETE", f"{path}/lock", headers={"Lock-Token": str(token)})
+    cluster.send_request("east-1", "DELETE", f"{path}/lock", headers={"Lock-Token": token})
     return last_value
 
 

@@ -25,25 +25,17 @@ class PendingSalvageIT {
 
     private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(30);
 
+    private final SalvageScenario scenario = new SalvageScenario(CLUSTER);
+
     @Test
     void removesNoNodeWithPendingSalvageFiles() throws IOException, InterruptedException {
-        CLUSTER.runTwinsite("cluster", "ok-to-stop", "west-3", "--wait=60s").assertSuccess();
-        CLUSTER.getLink().cutLink();
-        CLUSTER.getNode("west-3").kill();
-        Conditions.waitUntilAsserted(() -> CLUSTER.putDocument("west", "unshipped", "1"));
-        List.of("west-1", "west-2").forEach(name -> CLUSTER.getNode(name).kill());
-        CLUSTER.startNodes("west-3");
-        Conditions.waitUntilAsserted(() -> assertThat(
-                        CLUSTER.runTwinsite("cluster", "recover", "--site=west").stderr())
-                .contains("16 partitions of west cannot serve"));
-        CLUSTER.runTwinsite("cluster", "recover", "--site=west", "--yes", "--single-copy")
-                .assertSuccess();
+        scenario.recoverWithoutUnshippedWrite();
         CLUSTER.startNodes("west-1", "west-2");
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
 
         CLUSTER.getClient("west").fetchJson(ApiRequest.post(ApiPaths.NODE_REMOVE, "west-1"), SitePlacement.class);
         long deadlineNanos = System.nanoTime() + REMOVAL_TIMEOUT.toNanos();
-        while (readState() != MemberState.REMOVED && System.nanoTime() - deadlineNanos < 0) {
+        while (scenario.readState() != MemberState.REMOVED && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(Duration.ofMillis(200));
         }
 
@@ -51,13 +43,15 @@ class PendingSalvageIT {
         try (var files = Files.list(directory.resolve("salvage"))) {
             assertThat(files).anyMatch(file -> file.toString().endsWith(".pending"));
         }
-        assertThat(readState()).as("state of a node with pending salvage files").isEqualTo(MemberState.LEAVING);
+        assertThat(scenario.readState())
+                .as("state of a node with pending salvage files")
+                .isEqualTo(MemberState.LEAVING);
         assertThat(Placements.describeWaitReasons(Placements.readPlacement(CLUSTER.getClient("west"))))
                 .contains("salvage files on west-1");
 
         CLUSTER.getNode("west-1").kill();
         CLUSTER.startNodes("west-1");
-        assertThat(readState()).as("state after the node's restart").isEqualTo(MemberState.LEAVING);
+        assertThat(scenario.readState()).as("state after the node's restart").isEqualTo(MemberState.LEAVING);
 
         // The restarted nodes know of no salvage files.
         CLUSTER.getNode("west-1").kill();
@@ -65,20 +59,12 @@ class PendingSalvageIT {
             CLUSTER.getNode(name).kill();
         }
         CLUSTER.startNodes("west-2", "west-3", "west-4");
-        Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.REMOVED));
+        Conditions.waitUntilAsserted(() -> assertThat(scenario.readState()).isEqualTo(MemberState.REMOVED));
         CLUSTER.startNodes("west-1");
-        Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.LEAVING));
+        Conditions.waitUntilAsserted(() -> assertThat(scenario.readState()).isEqualTo(MemberState.LEAVING));
 
         CLUSTER.getLink().healLink();
-        Conditions.waitUntilAsserted(() -> assertThat(readState()).isEqualTo(MemberState.REMOVED));
+        Conditions.waitUntilAsserted(() -> assertThat(scenario.readState()).isEqualTo(MemberState.REMOVED));
         CLUSTER.waitForDocument("east", "unshipped", "1");
-    }
-
-    private static MemberState readState() {
-        return CLUSTER.getClient("west")
-                .fetchJson(ApiRequest.get(ApiPaths.CLUSTER_NODES), SitePlacement.class)
-                .findNode("west-1")
-                .orElseThrow()
-                .state();
     }
 }

@@ -27,7 +27,9 @@ final class AddressProbe {
         this.services = services;
         moveAnnouncement =
                 new Procedure<>(services, "membership.announce_move", StagedMove.class, Boolean.class, move -> {
-                    registry.adoptCurrentAddresses(move.staged(), move.current());
+                    if (isAnnouncedByCurrentProcess(move)) {
+                        registry.adoptCurrentAddresses(move.staged(), move.current());
+                    }
                     return true;
                 });
         selfDescription = new Procedure<>(
@@ -54,6 +56,13 @@ final class AddressProbe {
                 return false;
             }
         });
+    }
+
+    /** A replaced host may hold the new file too, so a node that has answered elsewhere must itself confirm the addresses. */
+    private boolean isAnnouncedByCurrentProcess(StagedMove move) {
+        NodeId node = ClusterMembers.toNodeId(move.staged().name());
+        return !services.rpc().hasReachedPeer(node)
+                || (services.rpc().isConnected(node) && usesAddresses(move.current()));
     }
 
     boolean usesAddresses(Member member) {

@@ -105,10 +105,8 @@ public final class MembershipService {
             }
             exchange.startExchanges();
             if (exitDeadline != null && exitDeadline.hasExpired()) {
-                // A removal completes without a node that is down, whose files may hold the only copy of a write.
-                if (placement.hasPendingSalvage()) {
-                    LOG.warn("this node was removed, and rejoins until its salvage files are reinserted");
-                    registry.reopenOwnRemoval();
+                if (placement.reopenRemovalIfNeeded()) {
+                    LOG.warn("this node was removed, and rejoins until its replicas and salvage files are handed over");
                 } else {
                     LOG.warn("stopping, because this node was removed; `twinsite cluster add-node` admits it again");
                     onRemoved.run();

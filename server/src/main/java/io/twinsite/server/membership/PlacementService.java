@@ -1,5 +1,6 @@
 package io.twinsite.server.membership;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.Procedure;
@@ -39,6 +40,7 @@ final class PlacementService {
     /** Until when the removal of each node with pending salvage files waits for it to reconnect. Read by requests. */
     private final Map<Integer, Deadline> salvageDeadlines = new ConcurrentHashMap<>();
 
+    private volatile boolean isRemovalReopened;
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
 
@@ -60,8 +62,26 @@ final class PlacementService {
         return coordinator;
     }
 
-    boolean hasPendingSalvage() {
-        return !services.storage().getSalvage().listPendingFiles().isEmpty();
+    /**
+     * Makes this removed node leave again, and returns true, if it may hold the only copy of a write. A removal completes
+     * without a node that is down, and only the leaders can tell whether its replicas need a salvage.
+     */
+    boolean reopenRemovalIfNeeded() {
+        isRemovalReopened = true;
+        if (!hasPendingSalvage()) {
+            return false;
+        }
+        registry.reopenOwnRemoval();
+        return true;
+    }
+
+    // The replicas come first, because their salvage creates the files. An earlier release's coordinator would not
+    // wait.
+    private boolean hasPendingSalvage() {
+        return (isRemovalReopened
+                        && services.storage().getClusterVersion().isActive(ClusterVersion.V3)
+                        && control.hasLocalReplicaWithData())
+                || !services.storage().getSalvage().listPendingFiles().isEmpty();
     }
 
     boolean isAwaitingSalvage(int node) {
@@ -102,7 +122,7 @@ final class PlacementService {
             if (entry.state() == MemberState.REMOVED) {
                 removedNodes.add(node);
             } else if (removedNodes.remove(node) && entry.state() == MemberState.LEAVING) {
-                // Only a node with pending files reopens its removal, and it is not connected yet.
+                // Only a node that may need a salvage reopens its removal, and it is not connected yet.
                 renewSalvageDeadline(node);
             } else if (entry.state() == MemberState.LEAVING) {
                 querySalvage(node);

@@ -51,6 +51,10 @@ final class ReplicaControl {
         return SiteReplicas.fromReports(services.config().partitionCount(), reportsByNode);
     }
 
+    boolean hasLocalReplicaWithData() {
+        return createReport().statuses().stream().anyMatch(status -> status.lastIndex() > 0);
+    }
+
     /** Returns the error of each node that may not have executed its orders. */
     List<String> executeOrders(List<PlacementOrder> orders) {
         Map<NodeId, List<PlacementOrder>> ordersByNode = orders.stream()

@@ -46,6 +46,7 @@ public final class ClusterRpc implements PeerListener {
     private final Executor handlerExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
     private final Set<NodeId> connectedPeers = ConcurrentHashMap.newKeySet();
+    private final Set<NodeId> reachedPeers = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
     private final RpcRelay relay;
     private volatile @Nullable HealthMonitor healthMonitor;
@@ -88,6 +89,11 @@ public final class ClusterRpc implements PeerListener {
         return node.equals(self) || connectedPeers.contains(node);
     }
 
+    /** Returns whether this process has ever been connected to {@code peer}. */
+    public boolean hasReachedPeer(NodeId peer) {
+        return reachedPeers.contains(peer);
+    }
+
     /** Returns the handler's result or an {@link RpcException}. Dependent stages must not block. */
     public CompletableFuture<byte[]> callNode(NodeId target, String method, byte[] request, Duration timeout) {
         return relay.callNode(target, method, request, timeout);
@@ -126,6 +132,7 @@ public final class ClusterRpc implements PeerListener {
     @Override
     public void onConnected(NodeId peer, int peerShardCount) {
         connectedPeers.add(peer);
+        reachedPeers.add(peer);
         LOG.info("connected to {}", peer);
     }
 

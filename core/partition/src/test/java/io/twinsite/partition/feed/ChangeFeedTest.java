@@ -3,14 +3,20 @@ package io.twinsite.partition.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.Attributes;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.SplittableRandom;
@@ -96,6 +102,28 @@ class ChangeFeedTest {
         assertThat(site.getQueries().readChanges(ChangeCursor.START, 10).changes())
                 .isNotEmpty()
                 .allMatch(Change::coalesced);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "newest change of another partition")
+    void keepsNewerChangesOfOtherPartitionsDuringImport() {
+        int capacityBytes = 4 << 10;
+        var exporter = new ChangeFeed(new ChangeRing(capacityBytes, ClusterVersion.createLatest()), null, null);
+        for (int sequence = 1; sequence <= 200; sequence++) {
+            var version = new Version(sequence, Site.EAST);
+            exporter.recordChange(
+                    KEY,
+                    Change.Kind.PUT,
+                    new DocumentMetadata(version, VersionVector.EMPTY, false, sequence, sequence, Attributes.EMPTY));
+        }
+        var ring = new ChangeRing(capacityBytes, ClusterVersion.createLatest());
+        long newestOffset = ring.appendRecord(ChangeRing.NO_RECORD, KEY, Change.Kind.PUT, 1000, Site.EAST, 1000);
+
+        exporter.exportChanges().forEach(new ChangeFeed(ring, null, null)::importChanges);
+
+        assertThat(ring.isRetained(newestOffset))
+                .as("newest change of another partition")
+                .isTrue();
     }
 
     @Test

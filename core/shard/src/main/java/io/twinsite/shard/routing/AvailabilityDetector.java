@@ -43,10 +43,13 @@ final class AvailabilityDetector {
             }
         }
         // Peers fall silent one by one at an isolated node, which may still lead then.
-        if (unpublishedSilenceNanos.isPresent()
-                && 2 * countContactsAfter(unpublishedSilenceNanos.getAsLong()) > siteNodes.size()) {
-            unpublishedSilenceNanos = OptionalLong.empty();
-            hasUnpublishedChange = true;
+        if (unpublishedSilenceNanos.isPresent()) {
+            long contactCount = countContactsAfter(unpublishedSilenceNanos.getAsLong());
+            // A leader and one other node can be a partition's quorum without being most of the site.
+            if (2 * contactCount > siteNodes.size() || (isLeader && contactCount > 1)) {
+                unpublishedSilenceNanos = OptionalLong.empty();
+                hasUnpublishedChange = true;
+            }
         }
         if (hasUnpublishedChange) {
             hasUnpublishedChange = false;

@@ -209,6 +209,21 @@ final class MapEpochTest implements NodeClock {
     }
 
     @Test
+    void publishesSilenceAtLeaderThatHearsHalfOfItsSite() {
+        clusterVersion.activateVersion(ClusterVersion.V3);
+        MapRevision previousRevision = startCluster();
+        var members = new ArrayList<>(MEMBERS);
+        members.add(new NodeId(Site.EAST, 4));
+        isConnected =
+                (sender, receiver) -> MEMBERS.contains(receiver) && !sender.equals(EAST_3) && !receiver.equals(EAST_3);
+        announcers.values().forEach(announcer -> announcer.setMembers(members));
+
+        advanceSeconds(30);
+
+        assertThat(directories.get(EAST_1).getRevision()).isGreaterThan(previousRevision);
+    }
+
+    @Test
     void isolatedNodeThatStillLeadsKeepsItsRevision() {
         clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision expectedRevision = startCluster();
