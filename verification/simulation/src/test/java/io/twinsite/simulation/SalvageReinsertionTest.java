@@ -9,6 +9,7 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
@@ -351,6 +352,34 @@ class SalvageReinsertionTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void recordsQueuedConditionalWriteOnlyIfSurvivorLacksIt(boolean isRetained, int expectedRecordCount) {
+        Key key = keys.get(0);
+        var put = new Update.Put(0, "conditional".getBytes(UTF_8));
+        long cas =
+                ((Response.Written) scenario.executeRequest(EAST, new Request.Write(key, put, Condition.NONE))).cas();
+        queueWrite(key, new Update.Put(0, "queued".getBytes(UTF_8)));
+
+        recoverWithQueuedWrite(new Request.Write(key, put, Condition.ofCas(cas), true), isRetained);
+
+        assertBody(key, "queued");
+        assertThat(countRecordedRequests()).isEqualTo(expectedRecordCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsNoQueuedImport(boolean isRetained) {
+        Key key = keys.get(0);
+        putBody(EAST, key, "initial");
+        queueWrite(key, new Update.Put(0, "queued".getBytes(UTF_8)));
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+
+        recoverWithQueuedWrite(new Request.Write(key, edit, Condition.EXISTS, true), isRetained);
+
+        assertThat(countRecordedRequests()).isZero();
+    }
+
     @Test
     void recordsUnshippedWriteThatLostToOtherSiteBeforeLaterLocalWrite() {
         putBody(EAST, keys.get(0), "initial");
@@ -575,6 +604,26 @@ class SalvageReinsertionTest {
 
     private NodeDisks copyDisks(SimulatedNode node) {
         return node.getDisks().copyDurableState(cluster.getScheduler().getRandom());
+    }
+
+    /** Queues {@code write} behind an existing lock. The survivor holds it if {@code isRetained}. */
+    private void recoverWithQueuedWrite(Request.Write write, boolean isRetained) {
+        if (!isRetained) {
+            stopStaleNode();
+        }
+        assertThat(scenario.executeRequest(EAST, write)).isInstanceOf(Response.Queued.class);
+        if (isRetained) {
+            stopStaleNode();
+        }
+        recoverOnStaleNode();
+        cluster.getScheduler().runFor(Duration.ofSeconds(40));
+        reinsertSalvagedItems();
+    }
+
+    private long countRecordedRequests() {
+        return listConflicts().stream()
+                .filter(conflict -> conflict.bodyState() == ConflictRecord.BodyState.NOT_EVALUATED)
+                .count();
     }
 
     private void stopStaleNode() {

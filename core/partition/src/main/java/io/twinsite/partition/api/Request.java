@@ -18,6 +18,12 @@ public sealed interface Request {
         public Write(Key key, Update update, Condition condition) {
             this(key, update, condition, false);
         }
+
+        /** Only a put has EXISTS as its client's condition. Deletes and edits have it by default. */
+        public boolean isUnconditional() {
+            return condition.equals(Condition.NONE)
+                    || (condition.equals(Condition.EXISTS) && !(update instanceof Update.Put));
+        }
     }
 
     /** Locks a live document. Answered with {@link Response.LockGranted}. */

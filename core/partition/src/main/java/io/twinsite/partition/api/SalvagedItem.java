@@ -24,6 +24,7 @@ public sealed interface SalvagedItem {
                         Mutation.readFrom(reader),
                         reader.readLong(),
                         reader.readBoolean(),
+                        reader.readBoolean(),
                         Lineage.decode(reader.readBytes()));
             case Conflict.CODE ->
                 new Conflict(ConflictRecord.readFrom(reader), reader.readVarLong(), Lineage.decode(reader.readBytes()));
@@ -37,9 +38,11 @@ public sealed interface SalvagedItem {
      *
      * @param seenTimestamp the write replaces versions up to this timestamp without a conflict
      * @param hasSuccessor whether a later write of the same replica replaces this one
+     * @param isConditional whether this is a queued request whose condition can fail without a conflict record
      * @param lineage the write's branch and the replica's latest ones, at the time of the write or later
      */
-    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, Lineage lineage) implements SalvagedItem {
+    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, boolean isConditional, Lineage lineage)
+            implements SalvagedItem {
         private static final int CODE = 1;
 
         @Override
@@ -59,6 +62,7 @@ public sealed interface SalvagedItem {
             mutation.writeTo(writer);
             writer.writeLong(seenTimestamp);
             writer.writeBoolean(hasSuccessor);
+            writer.writeBoolean(isConditional);
             writer.writeBytes(lineage.encode());
             return writer.toByteArray();
         }

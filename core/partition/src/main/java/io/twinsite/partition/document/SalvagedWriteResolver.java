@@ -63,6 +63,7 @@ public final class SalvagedWriteResolver {
         boolean mayBePurged = isRetained && version.timestamp() <= state.getValue(HeaderField.PURGE_FLOOR);
         if (latestTimestamp == version.timestamp()
                 || mayBePurged
+                || (isRetained && item.isConditional())
                 || (isReplaced && (isRetained || (item.hasSuccessor() && !hasLostToOtherSite(item, current))))) {
             return;
         }

@@ -11,17 +11,26 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.RequestContents;
 import io.twinsite.storage.TableRecord;
+import java.util.Optional;
 
 /** Turns the rows of a discarded replica's lock queues into salvaged writes. */
 public final class QueueSalvage {
     private QueueSalvage() {}
 
-    /** A local write gets its arrival time as its version. */
-    public static Mutation decodeRow(TableRecord row, Site site) {
+    /** See {@link io.twinsite.partition.api.SalvagedItem.Write}. */
+    public record QueuedWrite(Mutation mutation, boolean isConditional) {}
+
+    /** A local write gets its arrival time as its version. An import is omitted, because it creates no record (rule 6). */
+    public static Optional<QueuedWrite> decodeRow(TableRecord row, Site site) {
         Key key = Key.readFrom(new ByteReader(row.key()));
         return switch (DeferredWriteCodec.decodeValue(key, row.value())) {
-            case DeferredWrite.Replicated replicated -> replicated.mutation();
-            case DeferredWrite.Local local -> createMutation(local, site);
+            case DeferredWrite.Replicated replicated -> Optional.of(new QueuedWrite(replicated.mutation(), false));
+            case DeferredWrite.Local local
+            when local.write().update() instanceof Update.Edit edit
+                    && (edit.needsOnlyMetadata() || edit.importOnly()) -> Optional.empty();
+            case DeferredWrite.Local local ->
+                Optional.of(new QueuedWrite(
+                        createMutation(local, site), !local.write().isUnconditional()));
         };
     }
 

@@ -127,11 +127,8 @@ final class QueuedWriteApplier {
     }
 
     private Response applyOrRecordWrite(Request.Write write, long arrivalTimestamp) {
-        // Only a put has EXISTS as its client's condition. Deletes and edits have it by default.
-        boolean isUnconditional = write.condition().equals(Condition.NONE)
-                || (write.condition().equals(Condition.EXISTS) && !(write.update() instanceof Update.Put));
         // An import creates no record (rule 6), which would show its attributes to the other site.
-        if (!isUnconditional || (write.update() instanceof Update.Edit edit && edit.needsOnlyMetadata())) {
+        if (!write.isUnconditional() || (write.update() instanceof Update.Edit edit && edit.needsOnlyMetadata())) {
             return applyUnlessDamaged(write, arrivalTimestamp);
         }
         // The document existed on arrival. A second tombstone keeps this delete ahead of an older re-creation.

@@ -1,6 +1,5 @@
 package io.twinsite.partition.salvage;
 
-import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.Table;
@@ -62,18 +61,17 @@ final class TableSalvage {
     }
 
     /** Returns the next items, if any are loaded. {@code decoder} returns one for each row of a non-empty prefix. */
-    List<SalvagedItem> readItems(PendingLoads loads, Function<List<TableRecord>, List<SalvagedItem>> decoder) {
+    <T> List<T> readItems(PendingLoads loads, Function<List<TableRecord>, List<T>> decoder) {
         var items = loads.tryRead(state.getContext().getStorage(), () -> {
             List<TableRecord> rows = areStoredRowsRead ? readUnappliedRows() : readStoredRows();
-            return rows.isEmpty() ? List.<SalvagedItem>of() : decodeRows(rows, decoder);
+            return rows.isEmpty() ? List.<T>of() : decodeRows(rows, decoder);
         });
         return items == null ? List.of() : items;
     }
 
-    private List<SalvagedItem> decodeRows(
-            List<TableRecord> rows, Function<List<TableRecord>, List<SalvagedItem>> decoder) {
+    private <T> List<T> decodeRows(List<TableRecord> rows, Function<List<TableRecord>, List<T>> decoder) {
         try {
-            List<SalvagedItem> items = decoder.apply(rows);
+            List<T> items = decoder.apply(rows);
             nextKey = rows.get(items.size() - 1).getSuccessorKey();
             return items;
         } catch (CorruptionException _) {

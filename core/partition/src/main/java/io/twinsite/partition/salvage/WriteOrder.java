@@ -50,7 +50,8 @@ public final class WriteOrder {
         // A write that is older than one of the other site has lost to it, whatever followed.
         boolean hasSuccessor = state.lastTimestamp > timestamp
                 && write.mutation().version().isNewerThan(new Version(state.remoteTimestamp, site.getPeer()));
-        return new SalvagedItem.Write(write.mutation(), seenTimestamp, hasSuccessor, write.lineage());
+        return new SalvagedItem.Write(
+                write.mutation(), seenTimestamp, hasSuccessor, write.isConditional(), write.lineage());
     }
 
     private boolean isLocalVersion(Mutation write) {

@@ -19,6 +19,7 @@ import io.twinsite.storage.StorageException;
 import io.twinsite.storage.TableRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -154,11 +155,7 @@ public final class WriteSalvage implements Salvage {
                                     loads,
                                     rows -> ConflictSalvage.decodeRows(
                                             state, rows, winners::findUnappliedValue, lineage::summarizeForConflict))
-                            : queues.readItems(
-                                    loads,
-                                    rows -> rows.stream()
-                                            .map(this::decodeQueueRow)
-                                            .toList()));
+                            : readQueuedWrites());
         }
         return areTablesSaved();
     }
@@ -171,10 +168,23 @@ public final class WriteSalvage implements Salvage {
         return readCount < MAX_READS_PER_CALL && store.hasQueueSpace() && !loads.isLoading();
     }
 
-    private SalvagedItem decodeQueueRow(TableRecord row) {
-        var write = QueueSalvage.decodeRow(row, state.getContext().getSite());
-        return new SalvagedItem.Write(
-                decodeBody(write), write.version().timestamp(), false, lineage.summarizeForQueuedWrite());
+    private List<SalvagedItem> readQueuedWrites() {
+        return queues
+                .readItems(
+                        loads, rows -> rows.stream().map(this::decodeQueueRow).toList())
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<SalvagedItem> decodeQueueRow(TableRecord row) {
+        return QueueSalvage.decodeRow(row, state.getContext().getSite())
+                .map(write -> new SalvagedItem.Write(
+                        decodeBody(write.mutation()),
+                        write.mutation().version().timestamp(),
+                        false,
+                        write.isConditional(),
+                        lineage.summarizeForQueuedWrite()));
     }
 
     private void saveBacklogBatch() {
@@ -218,7 +228,7 @@ public final class WriteSalvage implements Salvage {
     private void saveWrites(List<Mutation> writes) {
         saveItems(writes.stream()
                 .<SalvagedItem>map(write -> new SalvagedItem.Write(
-                        decodeBody(write), 0, false, lineage.summarizeForWrite(write.sequence())))
+                        decodeBody(write), 0, false, false, lineage.summarizeForWrite(write.sequence())))
                 .toList());
     }
 

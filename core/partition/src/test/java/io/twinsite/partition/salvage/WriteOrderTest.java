@@ -31,6 +31,6 @@ class WriteOrderTest {
                 .withVersion(new Version(remoteTimestamp, Site.WEST))
                 .withVersion(version);
         var mutation = new Mutation(timestamp, Mutation.Kind.PUT, Key.of("a"), version, vector, Content.EMPTY, 0);
-        return new SalvagedItem.Write(mutation, 0, false, Lineage.EMPTY);
+        return new SalvagedItem.Write(mutation, 0, false, false, Lineage.EMPTY);
     }
 }
