@@ -33,7 +33,12 @@ class PendingSalvageIT {
         CLUSTER.startNodes("west-1", "west-2");
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
 
+        CLUSTER.getNode("west-1").stop();
         CLUSTER.getClient("west").fetchJson(ApiRequest.post(ApiPaths.NODE_REMOVE, "west-1"), SitePlacement.class);
+        assertThat(Placements.describeWaitReasons(Placements.readPlacement(CLUSTER.getClient("west"))))
+                .as("reason to wait for a stopped node")
+                .contains("salvage files on west-1");
+        CLUSTER.startNodes("west-1");
         long deadlineNanos = System.nanoTime() + REMOVAL_TIMEOUT.toNanos();
         while (scenario.readState() != MemberState.REMOVED && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(Duration.ofMillis(200));

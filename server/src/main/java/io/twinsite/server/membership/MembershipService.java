@@ -123,6 +123,7 @@ public final class MembershipService {
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
         startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
+        startLoop("salvage-notices", LEAVING_POLL_INTERVAL, placement::announceSalvage);
         startLoop("placement", placement::executePlanIfDue);
     }
 

@@ -30,17 +30,21 @@ final class PlacementService {
     private static final Duration SALVAGE_QUERY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RECONNECT_TIMEOUT = Duration.ofMinutes(5);
 
+    record SalvageNotice(int node, boolean hasPendingFiles) {}
+
     private final NodeServices services;
     private final MemberRegistry registry;
     private final ReplicaControl control;
     private final PlacementCoordinator coordinator;
     private final Procedure<NodeId, Boolean> salvageQuery;
+    private final Procedure<SalvageNotice, Boolean> salvageNotice;
     private final Set<Integer> removedNodes = new HashSet<>();
 
     /** Until when the removal of each node with pending salvage files waits for it to reconnect. Read by requests. */
     private final Map<Integer, Deadline> salvageDeadlines = new ConcurrentHashMap<>();
 
     private volatile boolean isRemovalReopened;
+    private boolean hasAnnouncedSalvage;
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
 
@@ -50,6 +54,15 @@ final class PlacementService {
         this.control = control;
         this.salvageQuery = new Procedure<>(
                 services, "membership.has_pending_salvage", NodeId.class, Boolean.class, _ -> hasPendingSalvage());
+        this.salvageNotice =
+                new Procedure<>(services, "membership.announce_salvage", SalvageNotice.class, Boolean.class, notice -> {
+                    if (notice.hasPendingFiles()) {
+                        renewSalvageDeadline(notice.node());
+                    } else {
+                        salvageDeadlines.remove(notice.node());
+                    }
+                    return true;
+                });
         this.coordinator = new PlacementCoordinator(
                 services.self().number(),
                 services.config().getReplicaLayout(),
@@ -82,6 +95,17 @@ final class PlacementService {
                         && services.storage().getClusterVersion().isActive(ClusterVersion.V3)
                         && control.hasLocalReplicaWithData())
                 || !services.storage().getSalvage().listPendingFiles().isEmpty();
+    }
+
+    /** Tells the site's nodes of pending files, and of their end, because this node may stop before its removal starts. */
+    void announceSalvage() {
+        var notice = new SalvageNotice(services.self().number(), hasPendingSalvage());
+        if (notice.hasPendingFiles() || hasAnnouncedSalvage) {
+            hasAnnouncedSalvage = notice.hasPendingFiles();
+            var _ = ReplicaControl.callNodes(
+                    services.members().getNodeIds(services.self().site()),
+                    node -> salvageNotice.callNode(node, notice, SALVAGE_QUERY_TIMEOUT));
+        }
     }
 
     boolean isAwaitingSalvage(int node) {

@@ -65,7 +65,7 @@ final class ReplicaControl {
                 node -> execution.callNode(node, new Orders(requireNonNull(ordersByNode.get(node))), TIMEOUT));
     }
 
-    private static List<String> callNodes(List<NodeId> nodes, Consumer<NodeId> call) {
+    static List<String> callNodes(List<NodeId> nodes, Consumer<NodeId> call) {
         var errors = new ConcurrentLinkedQueue<String>();
         Blocking.runConcurrently(nodes, nodes.size(), node -> {
             try {
