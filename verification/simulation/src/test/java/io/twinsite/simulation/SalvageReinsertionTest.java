@@ -441,6 +441,48 @@ class SalvageReinsertionTest {
     }
 
     @Test
+    @ExpectedFailure(messagePattern = "(?s)records of replaced versions.*RECOVERY")
+    void recordsNoVersionThatQueuedWriteReplacesAfterRecovery() {
+        putBody(EAST, keys.get(0), "initial");
+        queueWrite(keys.get(0), new Update.Put(0, "queued".getBytes(UTF_8)));
+        stopStaleNode();
+
+        recoverOnStaleNode();
+        cluster.getScheduler().runFor(Duration.ofSeconds(40));
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .as("records of replaced versions")
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)records of replaced versions.*RECOVERY")
+    void recordsNoVersionThatRestoredSiteReplacedBeforeRecovery() {
+        putBody(WEST, keys.get(0), "initial");
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        List<SimulatedNode> westNodes = cluster.getNodes(WEST);
+        List<NodeDisks> westDisks = westNodes.stream().map(this::copyDisks).toList();
+        putBody(WEST, keys.get(0), "shipped");
+        stopStaleNode();
+        westNodes.forEach(node -> node.replaceDisks(westDisks.get(westNodes.indexOf(node))));
+        westNodes.forEach(SimulatedNode::startProcess);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        assertBody(keys.get(0), "shipped");
+        putBody(WEST, keys.get(0), "later");
+
+        recoverOnStaleNode();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        Replica westLeader =
+                cluster.findLeader(cluster.getGroup(WEST, keys.get(0))).orElseThrow();
+        assertThat(listConflicts(westLeader))
+                .map(SalvageReinsertionTest::describeConflict)
+                .as("records of replaced versions")
+                .isEmpty();
+    }
+
+    @Test
     void recordsNoShippedPredecessorOfUnshippedWrite() {
         stopStaleNode();
         putBody(EAST, keys.get(0), "shipped");
@@ -707,7 +749,11 @@ class SalvageReinsertionTest {
     }
 
     private List<ConflictRecord> listConflicts() {
-        return waitForLeader().partition().getQueries().listConflicts(ConflictFilter.ALL, null, 100).items().stream()
+        return listConflicts(waitForLeader());
+    }
+
+    private static List<ConflictRecord> listConflicts(Replica leader) {
+        return leader.partition().getQueries().listConflicts(ConflictFilter.ALL, null, 100).items().stream()
                 .map(ConflictPage.Item::conflict)
                 .toList();
     }
