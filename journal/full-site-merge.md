@@ -16,5 +16,6 @@ checkpoint. It therefore assembles fragmented batches before it decides.
 **Still open.** If the recovered site has a write or a document that the full site lacks, the merge waits for space, and reads
 are refused meanwhile. The merge's request follows that write in the stream. It cannot overtake it, because a scan must
 start after the other side's last purge marker, and serving without the merge would return old documents.
+The scan can also [exhaust a nearly full disk](merge-scan-exhausts-disk.md).
 
 **Tests.** `FullSiteMergeTest` and `FullDiskIT.refusesRebuildOfFullSite`.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
-import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -15,7 +14,6 @@ import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedVolume;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,14 +66,7 @@ class FullSiteMergeTest {
         }
         scheduler.runFor(Duration.ofSeconds(1));
 
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            var group = new GroupId(EAST, partition);
-            cluster.findLeader(group)
-                    .orElseThrow()
-                    .process()
-                    .deliverInput(
-                            partition, shard -> shard.getRaft().forceRecovery(group.partition(), List.of(1, 2, 3)));
-        }
+        scenario.forceRecovery(EAST);
 
         assertRecovery(documentCount);
     }

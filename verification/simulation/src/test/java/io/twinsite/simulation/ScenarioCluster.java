@@ -16,6 +16,7 @@ import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.simulation.check.Quiescence;
 import io.twinsite.simulation.cluster.ClusterSettings;
+import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.PlacementSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -106,6 +107,18 @@ final class ScenarioCluster implements BeforeEachCallback, AfterEachCallback {
     /** Cuts the link between the sites, and returns the action that heals it. */
     Runnable cutLink() {
         return cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() != receiver.site());
+    }
+
+    /** Forces a recovery of every partition of {@code site} on its leader, with nodes 1 to 3 as the members. */
+    void forceRecovery(Site site) {
+        for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
+            var group = new GroupId(site, partition);
+            cluster.findLeader(group)
+                    .orElseThrow()
+                    .process()
+                    .deliverInput(
+                            partition, shard -> shard.getRaft().forceRecovery(group.partition(), List.of(1, 2, 3)));
+        }
     }
 
     Response putDocument(Site site, int index) {

@@ -1,0 +1,75 @@
+package io.twinsite.simulation;
+
+import static io.twinsite.model.Site.EAST;
+import static io.twinsite.model.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.raft.RaftSettings;
+import io.twinsite.simulation.cluster.Scheduler;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedVolume;
+import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.testing.ExpectedFailure;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** East recovers from west, which holds every document and whose disks are below their reserve. */
+class MergeScanSpaceTest {
+    private static final int PARTITION_COUNT = 64;
+    private static final int DOCUMENT_COUNT = 64;
+    private static final long FREE_BYTES = SimulatedVolume.RESERVE.reserveBytes() * 95 / 100;
+
+    @RegisterExtension
+    final ScenarioCluster scenario = new ScenarioCluster(
+            StoreSettings.DEFAULTS.withMemoryBudgets(256 << 10, 4096),
+            RaftSettings.createDefault(PARTITION_COUNT),
+            new WalOptions(4, 64 << 10, 4));
+
+    private final SimulatedCluster cluster = scenario.getCluster();
+    private final Scheduler scheduler = cluster.getScheduler();
+
+    @Test
+    void scansDocumentsThatFitInFreeSpace() {
+        recoverEastBesideFullWest(2 << 10);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*writes that waited for disk space.*")
+    void limitsScanToFreeSpace() {
+        recoverEastBesideFullWest(8 << 10);
+    }
+
+    private void recoverEastBesideFullWest(int bodyBytes) {
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            byte[] body = new byte[bodyBytes];
+            scheduler.getRandom().nextBytes(body);
+            scenario.executeRequest(
+                    EAST, new Request.Write(ScenarioCluster.createKey(index), new Update.Put(0, body), Condition.NONE));
+        }
+        scenario.waitUntilQuiescent();
+        scheduler.runFor(Duration.ofSeconds(5));
+        cluster.getNodes(WEST).forEach(node -> node.getVolume().limitCapacity(FREE_BYTES));
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
+
+        scenario.forceRecovery(EAST);
+        // runFor does not return while a task waits for disk space, so the assertion is an event.
+        scheduler.scheduleAfter(
+                Duration.ofSeconds(10).toNanos(),
+                () -> assertThat(scheduler.getCoverage().get("disk.exhausted"))
+                        .as("writes that waited for disk space")
+                        .isNull());
+        scheduler.runFor(Duration.ofSeconds(11));
+
+        scenario.waitUntilQuiescent();
+        for (int index = 0; index < DOCUMENT_COUNT; index++) {
+            assertThat(scenario.getDocument(EAST, index)).isInstanceOf(Response.Found.class);
+        }
+    }
+}
