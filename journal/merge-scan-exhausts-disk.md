@@ -5,6 +5,7 @@
 **Symptom.** East was restored from a copy while another program had left west's disks only the `reserve` file and 4 MiB.
 West held every document: 100 of 3 MiB, on four shards per node. Within seconds of the scan's start, two or all three of
 west's disks had no free byte. East refused reads for the 75 s of the test, and served them within 10 s once west had space.
+That is with WAL segments of 16 MiB. With the default WAL, 100 documents merged in 23 s, and 300 had not after 71 s.
 
 **Cause.** `ScanAdmission` bounds the copies in the mutation logs to 8 MiB per shard and leader, whatever the free space.
 Each node stores the copies of all three leaders in its WAL, and a flush writes the untrimmed ones to RocksDB too. That
