@@ -58,10 +58,10 @@ final class AddressProbe {
         });
     }
 
-    /** A replaced host may hold the new file too, so a node that has answered elsewhere must itself confirm the addresses. */
+    /** A replaced host may hold the new file too, so a node that has answered at the staged addresses must confirm the others. */
     private boolean isAnnouncedByCurrentProcess(StagedMove move) {
         NodeId node = ClusterMembers.toNodeId(move.staged().name());
-        return !services.rpc().hasReachedPeer(node)
+        return !services.rpc().hasReachedMember(move.staged())
                 || (services.rpc().isConnected(node) && usesAddresses(move.current()));
     }
 

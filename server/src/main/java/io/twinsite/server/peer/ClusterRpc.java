@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.protocol.config.Member;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -42,11 +43,12 @@ public final class ClusterRpc implements PeerListener {
 
     private final NodeId self;
     private final EventLoop eventLoop;
+    private final ClusterMembers members;
     private final PeerChannel peerChannel;
     private final Executor handlerExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
     private final Set<NodeId> connectedPeers = ConcurrentHashMap.newKeySet();
-    private final Set<NodeId> reachedPeers = ConcurrentHashMap.newKeySet();
+    private final Set<Member> reachedMembers = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
     private final RpcRelay relay;
     private volatile @Nullable HealthMonitor healthMonitor;
@@ -55,6 +57,7 @@ public final class ClusterRpc implements PeerListener {
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
         this.self = identity.self();
         this.eventLoop = eventLoop;
+        this.members = members;
         peerChannel = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
         relay = new RpcRelay(self, members, this);
         handlers.put(RpcRelay.METHOD, relay::forwardCall);
@@ -89,9 +92,11 @@ public final class ClusterRpc implements PeerListener {
         return node.equals(self) || connectedPeers.contains(node);
     }
 
-    /** Returns whether this process has ever been connected to {@code peer}. */
-    public boolean hasReachedPeer(NodeId peer) {
-        return reachedPeers.contains(peer);
+    /** Returns whether this process has ever connected to {@code member} at its addresses. */
+    public boolean hasReachedMember(Member member) {
+        return reachedMembers.stream()
+                .anyMatch(reached -> reached.name().equals(member.name())
+                        && reached.withAddressesOf(member).equals(reached));
     }
 
     /** Returns the handler's result or an {@link RpcException}. Dependent stages must not block. */
@@ -132,7 +137,10 @@ public final class ClusterRpc implements PeerListener {
     @Override
     public void onConnected(NodeId peer, int peerShardCount) {
         connectedPeers.add(peer);
-        reachedPeers.add(peer);
+        Member member = members.findMember(peer);
+        if (member != null) {
+            reachedMembers.add(member);
+        }
         LOG.info("connected to {}", peer);
     }
 

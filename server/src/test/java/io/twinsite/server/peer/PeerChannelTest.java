@@ -3,6 +3,7 @@ package io.twinsite.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
+import io.twinsite.protocol.config.Member;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import java.util.List;
@@ -86,6 +87,20 @@ final class PeerChannelTest {
         assertThat(higher.events).isEmpty();
         higher.sendFrame(LOWER_NODE);
         assertThat(lower.frameConnections.take().getPeer()).isEqualTo(higherNode);
+    }
+
+    @Test
+    void remembersAddressAtWhichItReachedPeer() throws InterruptedException {
+        var lower = new RecordingShard(LOWER_NODE);
+        new RecordingShard(HIGHER_NODE).awaitEvents("connected");
+        Member member = peers.members.findMember(HIGHER_NODE);
+        var staged = new Member(member.name(), member.host(), 3, 4, 5, member.rack(), null, true);
+
+        while (!lower.rpc.hasReachedMember(member)) {
+            Thread.sleep(10);
+        }
+
+        assertThat(lower.rpc.hasReachedMember(staged)).isFalse();
     }
 
     private final class RecordingShard implements PeerListener {

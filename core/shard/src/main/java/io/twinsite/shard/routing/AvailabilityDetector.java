@@ -45,8 +45,8 @@ final class AvailabilityDetector {
         // Peers fall silent one by one at an isolated node, which may still lead then.
         if (unpublishedSilenceNanos.isPresent()) {
             long contactCount = countContactsAfter(unpublishedSilenceNanos.getAsLong());
-            // A leader and one other node can be a partition's quorum without being most of the site.
-            if (2 * contactCount > siteNodes.size() || (isLeader && contactCount > 1)) {
+            // Half of the members suffice for a leader, because no larger side exists whose map it could outrank.
+            if (2 * contactCount > siteNodes.size() || (isLeader && 2 * contactCount == siteNodes.size())) {
                 unpublishedSilenceNanos = OptionalLong.empty();
                 hasUnpublishedChange = true;
             }

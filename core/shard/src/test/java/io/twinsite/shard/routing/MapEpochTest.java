@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three announcers at east and one at west, which share a wall clock. */
 final class MapEpochTest implements NodeClock {
@@ -208,19 +211,21 @@ final class MapEpochTest implements NodeClock {
         assertThat(directories.get(EAST_2).getRevision()).isGreaterThan(expectedRevision);
     }
 
-    @Test
-    void publishesSilenceAtLeaderThatHearsHalfOfItsSite() {
+    @ParameterizedTest
+    @CsvSource({"4,true", "5,false"})
+    void publishesSilenceOnlyAtLeaderThatHearsHalfOfItsSite(int siteNodeCount, boolean isPublished) {
         clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision previousRevision = startCluster();
         var members = new ArrayList<>(MEMBERS);
-        members.add(new NodeId(Site.EAST, 4));
+        IntStream.rangeClosed(4, siteNodeCount).forEach(number -> members.add(new NodeId(Site.EAST, number)));
         isConnected =
                 (sender, receiver) -> MEMBERS.contains(receiver) && !sender.equals(EAST_3) && !receiver.equals(EAST_3);
         announcers.values().forEach(announcer -> announcer.setMembers(members));
 
         advanceSeconds(30);
 
-        assertThat(directories.get(EAST_1).getRevision()).isGreaterThan(previousRevision);
+        assertThat(directories.get(EAST_1).getRevision().compareTo(previousRevision) > 0)
+                .isEqualTo(isPublished);
     }
 
     @Test
