@@ -13,7 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from recovery_cluster import Cluster, log, require, run_scenario, wait_until
 
 WRITE_COUNT = 200
-NODES = ("east-1", "east-2", "east-3")
+NODES = ("east-1", "east-2", "east-3", "west-1", "west-2", "west-3")
+
+# The documented capacity of the queue of a document of 20 MiB.
+MIN_ACCEPTED_COUNT = 17
 
 
 def lock_document(cluster: Cluster, path: str) -> str:
@@ -39,7 +42,8 @@ def queue_writes(cluster: Cluster, key: str, values: range) -> int:
             break
         require(status == 202, f"write was not queued: status={status}, body={body[:300]!r}")
         last_value = value
-    require(last_value >= values.start, "an empty queue refused a write")
+    accepted_count = last_value - values.start + 1
+    require(accepted_count >= min(MIN_ACCEPTED_COUNT, len(values)), f"early refusal: accepted_count={accepted_count}")
     cluster.send_request("east-1", "DELETE", f"{path}/lock", headers={"Lock-Token": token})
     return last_value
 
