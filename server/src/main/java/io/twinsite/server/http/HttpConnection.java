@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.twinsite.protocol.config.Durations;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.security.ConnectionLimiter;
@@ -50,7 +51,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final OpenRequests openRequests;
     private final ConnectionLimiter.Permit permit;
     private final RequestHeadMeter headMeter;
+    private final UploadScheduler uploadScheduler;
     private final Queue<HttpObject> pendingMessages = new ArrayDeque<>();
+
+    /** Also covers the body of a rejected request, which is still read. */
+    private UploadScheduler.Transfer transfer;
+
     private @Nullable Upload upload;
     private @Nullable Future<?> readTimeout;
     private boolean isResponding;
@@ -63,7 +69,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             Duration transferTimeout,
             OpenRequests openRequests,
             ConnectionLimiter.Permit permit,
-            RequestHeadMeter headMeter) {
+            RequestHeadMeter headMeter,
+            UploadScheduler uploadScheduler) {
         this.permit = permit;
         this.headMeter = headMeter;
         this.openRequests = openRequests;
@@ -72,6 +79,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.account = budget.openAccount();
         this.transferTimeout = transferTimeout;
         this.responseWriter = new ResponseWriter(channel, account);
+        this.uploadScheduler = uploadScheduler;
+        this.transfer = uploadScheduler.createTransfer(this::updateAutoRead);
     }
 
     @Override
@@ -98,6 +107,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         openRequests.removeConnection(this);
         cancelReadTimeout();
         discardUpload();
+        transfer.recordEnd();
         pendingMessages.forEach(ReferenceCountUtil::release);
         pendingMessages.clear();
     }
@@ -115,8 +125,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             try {
                 if (message instanceof HttpRequest request) {
                     startRequest(request);
-                } else if (message instanceof HttpContent content && upload != null) {
-                    continueUpload(upload, content);
+                } else if (message instanceof HttpContent content) {
+                    receiveContent(content);
                 }
             } catch (ApiException exception) {
                 rejectUpload(exception);
@@ -127,11 +137,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (pendingMessages.isEmpty()) {
             headMeter.recordEmptyQueue();
         }
-        channel.config().setAutoRead(pendingMessages.isEmpty());
+        updateAutoRead();
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(pendingMessages.isEmpty() && !transfer.isPaused());
+    }
+
+    private void receiveContent(HttpContent content) {
+        if (content instanceof LastHttpContent) {
+            transfer.recordEnd();
+        } else {
+            transfer.recordChunk(content.content().readableBytes());
+        }
+        if (upload != null) {
+            continueUpload(upload, content);
+        }
     }
 
     private void startRequest(HttpRequest request) {
         openRequests.addConnection(this);
+        transfer = uploadScheduler.createTransfer(this::updateAutoRead);
         if (request.decoderResult().isFailure()) {
             rejectRequest(request, ApiResponse.ofProblem(abortMalformedRequest(request, request)));
             return;
@@ -155,6 +181,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         }
         upload.body().validateSize(HttpUtil.getContentLength(request, 0L));
+        transfer.recordAcceptance(accepted.key(), request.headers().contains(ApiHeaders.LOCK_TOKEN));
         if (HttpUtil.is100ContinueExpected(request)) {
             HttpUtil.set100ContinueExpected(request, false);
             channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -170,11 +197,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (content instanceof LastHttpContent) {
             openRequests.requireAccepting();
             upload = null;
+            UploadScheduler.Transfer completedTransfer = transfer;
             startResponse(current.request(), () -> {
                 try {
+                    completedTransfer.awaitEarlierWrites();
                     return current.handler().apply(current.body().takeBytes());
                 } finally {
                     current.body().releaseBudget();
+                    completedTransfer.recordSubmission();
                 }
             });
         }
@@ -204,6 +234,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void discardUpload() {
         if (upload != null) {
             upload.body().releaseBudget();
+            transfer.recordSubmission();
             upload = null;
         }
     }

@@ -30,8 +30,16 @@ final class RequestRouter {
     /** The outcome of routing. */
     sealed interface Decision {}
 
-    /** The request is answered by applying {@code handler} to its body. The handler does not throw. */
-    record Accepted(@Nullable Principal principal, int maxBodyBytes, Function<byte[], ApiResponse> handler)
+    /**
+     * The request is answered by applying {@code handler} to its body. The handler does not throw.
+     *
+     * @param key the unvalidated bytes of the parameter {@code key}, one per char, or null if there is none
+     */
+    record Accepted(
+            @Nullable Principal principal,
+            @Nullable String key,
+            int maxBodyBytes,
+            Function<byte[], ApiResponse> handler)
             implements Decision {}
 
     /** The request is answered with {@code response}, and its body is discarded. */
@@ -65,7 +73,7 @@ final class RequestRouter {
         Route route = match.route();
         Principal principal = authorizeRequest(route, request, clientAddress);
         var parameters = new Parameters(match, request.uri());
-        return new Accepted(principal, route.maxBodyBytes(), body -> {
+        return new Accepted(principal, parameters.findBytes("key"), route.maxBodyBytes(), body -> {
             var apiRequest = new ApiRequest(principal, parameters, request.headers(), body);
             if (principal == null || !isAudited(route)) {
                 return invokeHandler(route, apiRequest);

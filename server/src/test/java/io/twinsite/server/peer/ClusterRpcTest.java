@@ -107,6 +107,31 @@ final class ClusterRpcTest {
         }
     }
 
+    /** The small call stands for a lock holder's forwarded unlock, and the large ones for writes to other keys. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*failure of the small call.*is unreachable.*")
+    void sendsSmallCallWhileLargeRequestsFillTheConnection() {
+        byte[] request = new byte[Limits.MAX_BODY_BYTES];
+        callee.registerHandler("discard", _ -> new byte[0]);
+        var calleeReleased = new CompletableFuture<Void>();
+        var calleeBlocked = new CompletableFuture<Void>();
+        callee.getPeerChannel().getEventLoop().execute(() -> {
+            calleeBlocked.complete(null);
+            calleeReleased.join();
+        });
+        calleeBlocked.join();
+
+        for (int index = 0; index < 8; index++) {
+            var _ = caller.callNode(CALLEE, "discard", request, Duration.ofMinutes(1));
+        }
+        var smallCall = caller.callNode(CALLEE, "echo", new byte[] {7}, Duration.ofMinutes(1));
+        caller.getPeerChannel().getEventLoop().execute(() -> calleeReleased.complete(null));
+
+        assertThat(smallCall.handle((_, failure) -> String.valueOf(failure)).join())
+                .as("failure of the small call")
+                .isEqualTo("null");
+    }
+
     @Test
     void reportsUnknownMethod() {
         assertThatThrownBy(() -> callNode(CALLEE, "absent", new byte[0])).hasMessageContaining("method=absent");
