@@ -58,8 +58,10 @@ public record BackupCreator(
             }
             BackupFile conflictFile = directory.syncFile(id, CONFLICT_FILE_NAME);
             Directories.syncDirectory(directory.getPath(id, ""));
-            directory.writeManifest(manifest.withContents(
-                    new Manifest.Contents(formatCurrentTime(), partitions, conflictFile, conflicts, missingDocuments)));
+            List<Integer> conflictSourceIds =
+                    new ConflictSourceFinder(directory).findSourceIds(conflictFile, conflicts);
+            directory.writeManifest(manifest.withContents(new Manifest.Contents(
+                    formatCurrentTime(), partitions, conflictFile, conflicts, missingDocuments, conflictSourceIds)));
             Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
             return id;
         }

@@ -2,12 +2,17 @@ package io.twinsite.tools.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
 import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.tools.ToolException;
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A directory with one numbered subdirectory per backup. */
 public record BackupDirectory(Path root) {
@@ -93,6 +99,26 @@ public record BackupDirectory(Path root) {
             return Optional.of(readManifest(backupId));
         } catch (DamagedBackupException _) {
             return Optional.empty();
+        }
+    }
+
+    /** Returns the contents of a finished backup whose conflict file has its checksum. */
+    Optional<Manifest.Contents> findIntactConflictLog(int backupId) {
+        return findManifest(backupId)
+                .map(Manifest::contents)
+                .filter(contents -> isIntact(contents.conflictFile(), /* readsContent= */ true));
+    }
+
+    void readConflicts(BackupFile file, Consumer<ConflictJson> consumer) throws IOException {
+        try (var reader = new BufferedReader(
+                new InputStreamReader(new ZstdInputStreamNoFinalizer(Files.newInputStream(getPath(file))), UTF_8))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                ConflictJson conflict =
+                        ApiJson.fromString(line, ConflictExportLine.class).conflict();
+                if (conflict != null) {
+                    consumer.accept(conflict);
+                }
+            }
         }
     }
 

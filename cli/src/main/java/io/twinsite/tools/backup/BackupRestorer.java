@@ -70,11 +70,7 @@ public final class BackupRestorer {
         var sources = new ArrayList<>(List.of(contents));
         for (int id : directory.listIds().reversed()) {
             if (id < manifest.id() && !sources.getLast().conflicts().complete()) {
-                directory
-                        .findManifest(id)
-                        .map(Manifest::contents)
-                        .filter(earlier -> directory.isIntact(earlier.conflictFile(), /* readsContent= */ true))
-                        .ifPresent(sources::add);
+                directory.findIntactConflictLog(id).ifPresent(sources::add);
             }
         }
         return new ConflictRestorer(directory, sources, keyPrefix, client);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param documentCount the documents that a restore yields
  * @param deletedCount the deletes that the backup's increments record
  * @param sizeBytes the size of the backup's own files
- * @param requiredIds the earlier backups whose files this one needs, or whose documents the site had lost
+ * @param requiredIds the earlier backups whose files this one needs, or whose documents or conflict records a site had lost
  */
 public record BackupSummary(
         int id,
@@ -97,9 +97,11 @@ public record BackupSummary(
                         .filter(file -> file.backupId() == id)
                         .mapToLong(BackupFile::sizeBytes)
                         .sum(),
-                Stream.concat(
+                Stream.of(
                                 files.stream().map(BackupFile::backupId),
-                                Stream.ofNullable(contents.missingDocuments()).map(MissingDocuments::backupId))
+                                Stream.ofNullable(contents.missingDocuments()).map(MissingDocuments::backupId),
+                                Stream.ofNullable(contents.conflictSourceIds()).flatMap(List::stream))
+                        .flatMap(ids -> ids)
                         .filter(other -> other != id)
                         .distinct()
                         .sorted()

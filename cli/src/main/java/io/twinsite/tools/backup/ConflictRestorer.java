@@ -1,12 +1,8 @@
 package io.twinsite.tools.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Key;
-import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictFilter;
@@ -16,10 +12,7 @@ import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.api.ConflictQueries;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -147,16 +140,11 @@ public final class ConflictRestorer {
     }
 
     private void readFile(BackupFile file, Consumer<ConflictJson> consumer) throws IOException {
-        try (var reader = new BufferedReader(new InputStreamReader(
-                new ZstdInputStreamNoFinalizer(Files.newInputStream(directory.getPath(file))), UTF_8))) {
-            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                ConflictJson conflict =
-                        ApiJson.fromString(line, ConflictExportLine.class).conflict();
-                if (conflict != null && ScanKey.hasPrefix(ExportedConflicts.decodeKey(conflict), keyPrefix)) {
-                    consumer.accept(conflict);
-                }
+        directory.readConflicts(file, conflict -> {
+            if (ScanKey.hasPrefix(ExportedConflicts.decodeKey(conflict), keyPrefix)) {
+                consumer.accept(conflict);
             }
-        }
+        });
     }
 
     private void compareWithPurges(ConflictJson conflict, Set<ConflictExportLine.PurgedRange> ranges) {

@@ -27,13 +27,17 @@ record Manifest(
         contents = contents == null || contents.partitions().isEmpty() ? null : contents;
     }
 
-    /** {@code partitions} is indexed by partition. */
+    /**
+     * {@code partitions} is indexed by partition. {@code conflictSourceIds} are the earlier backups that alone hold some
+     * conflict records; null in a backup of an earlier release.
+     */
     record Contents(
             String finishedAt,
             List<PartitionBackup> partitions,
             BackupFile conflictFile,
             ConflictExportLine.Summary conflicts,
-            @Nullable MissingDocuments missingDocuments) {
+            @Nullable MissingDocuments missingDocuments,
+            @Nullable List<Integer> conflictSourceIds) {
         List<BackupFile> listDocumentFiles() {
             return partitions.stream()
                     .flatMap(partition -> partition.files().stream())

@@ -21,6 +21,7 @@ import io.twinsite.tools.scan.SiteScanner;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -219,6 +220,35 @@ class BackupTest {
 
         site.writeDocument("key-0", null);
         assertThat(createBackup().state()).isEqualTo(BackupSummary.State.COMPLETE);
+    }
+
+    @Test
+    void requiresBackupsThatAloneHoldConflictRecords() throws IOException {
+        assertThat(backUpConflicts(List.of(), "first")).isEmpty();
+        assertThat(backUpConflicts(List.of(), "first", "second")).isEmpty();
+        assertThat(backUpConflicts(List.of(), "third")).as("after a loss").containsExactly(2);
+        assertThat(backUpConflicts(List.of(), "third")).containsExactly(2);
+        assertThat(backUpConflicts(List.of())).as("after a second loss").containsExactly(2, 4);
+        assertThat(backUpConflicts(List.of(), "first", "second"))
+                .as("after a partial restore")
+                .containsExactly(4);
+
+        var purge = new ConflictExportLine.PurgedRange("east", "2026-01-01T00:00:00Z", "2026-01-03T00:00:00Z", 2);
+        assertThat(backUpConflicts(List.of(purge))).as("after a purge").isEmpty();
+    }
+
+    /** Creates a full backup whose log declares a loss, and returns the backups that it requires. */
+    private List<Integer> backUpConflicts(List<ConflictExportLine.PurgedRange> purgedRanges, String... recordIds)
+            throws IOException {
+        var creator = new BackupCreator(directory, new SiteScanner(site, 1), siteName, writer -> {
+            for (String id : recordIds) {
+                new PrintWriter(writer).printf("""
+                        {"conflict":{"id":"%s","lost_at":"east","detected_at":"2026-01-02T00:00:00Z","loser":{}}}
+                        """, id);
+            }
+            return new ConflictExportLine.Summary(false, true, recordIds.length, 0, 0, purgedRanges, List.of());
+        });
+        return inspectBackup(creator.createBackup(/* isFull= */ true)).requiredIds();
     }
 
     @Test
