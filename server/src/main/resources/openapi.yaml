@@ -559,6 +559,7 @@ paths:
       x-permission: administer
       parameters:
         - { name: name, in: path, required: true, description: A node of this site., schema: { type: string } }
+        - { name: accept_loss, in: query, description: Stops waiting for the salvage files of a node that is down., schema: { type: boolean, default: false } }
       responses:
         "200":
           description: A majority of the site has stored the change.
@@ -1059,7 +1060,8 @@ components:
         nodes_with_pending_salvage:
           type: array
           items: { type: string }
-          description: Leaving nodes whose removal waits until their salvage files are reinserted.
+          description: Nodes, running or not, whose removal must wait until their salvage files are reinserted.
+        unreadable_salvage_files: { type: array, items: { type: string }, description: "Pending salvage files that cannot be reinserted, as NODE:PATH." }
         nodes_with_queued_writes:
           type: array
           items: { type: string }

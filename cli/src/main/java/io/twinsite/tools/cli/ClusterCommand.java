@@ -16,8 +16,10 @@ import io.twinsite.tools.terminal.Terminal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -70,7 +72,12 @@ final class ClusterCommand {
             });
             requestState(client, ApiPaths.NODE_ACTIVATE, name);
             requireShare(
-                    name, waitForNode(client, target, (site, node) -> node.reachable() && Placements.isSettled(site)));
+                    name,
+                    waitForNode(
+                            client,
+                            target,
+                            (site, node) -> node.reachable() && Placements.isSettled(site),
+                            Placements::describeWaitReasons));
         }
     }
 
@@ -99,11 +106,22 @@ final class ClusterCommand {
 
     @Command(
             name = "remove-node",
-            description = "Move the replicas of a running or dead node to other nodes, and remove it.")
-    void removeNode(@Mixin NodeCommand.Target target) {
+            description = {
+                "Move the replicas of a running or dead node to other nodes, and remove it.",
+                "Asks for confirmation if the node is unreachable and holds salvaged writes."
+            })
+    void removeNode(@Mixin NodeCommand.Target target, @Mixin ConfirmationOptions confirmation) {
+        var hasAnswered = new AtomicBoolean();
         try (ApiClient client = clusterOptions.connectToSite(target.getName().site())) {
-            requestState(client, ApiPaths.NODE_REMOVE, target.getName());
-            MemberState state = waitForNode(client, target, (_, node) -> node.state() != MemberState.LEAVING)
+            hasAnswered.set(startRemoval(client, target.getName().toString(), confirmation));
+            BiPredicate<SitePlacement, SitePlacement.NodePlacement> isDone = (_, node) -> {
+                if (node.state() != MemberState.LEAVING) {
+                    return true;
+                }
+                hasAnswered.set(node.reachable());
+                return false;
+            };
+            MemberState state = waitForNode(client, target, isDone, Placements::describeWaitReasons)
                     .findNode(target.getName().toString())
                     .orElseThrow()
                     .state();
@@ -112,7 +130,29 @@ final class ClusterCommand {
                         "the node is no longer leaving: name=%s, state=%s".formatted(target.getName(), state));
             }
         }
+        if (!hasAnswered.get()) {
+            Terminal.printDiagnostic(
+                    "%s did not answer, so its disk is unchecked. After a recovery of the site, it can hold the only copy of a write. Before you discard an intact disk, admit the node with `cluster add-node`, start it, and remove it again."
+                            .formatted(target.getName()));
+        }
         findLocalCluster().ifPresent(cluster -> cluster.disableNode(target.getName()));
+    }
+
+    /** Returns whether the node was reachable. */
+    private static boolean startRemoval(ApiClient client, String name, ConfirmationOptions confirmation) {
+        SitePlacement site = Placements.readPlacement(client);
+        boolean isReachable = site.findNode(name)
+                .filter(SitePlacement.NodePlacement::reachable)
+                .isPresent();
+        var request = ApiRequest.post(ApiPaths.NODE_REMOVE, name);
+        if (!isReachable && site.nodesWithPendingSalvage().contains(name)) {
+            confirmation.confirmAction(
+                    "%s is unreachable, and its disk holds salvaged writes or conflict records that may exist nowhere else. Start it to keep them. Continue only if that disk is lost."
+                            .formatted(name));
+            request.setParameter("accept_loss", true);
+        }
+        client.fetchBytes(request);
+        return isReachable;
     }
 
     @Command(
@@ -129,7 +169,11 @@ final class ClusterCommand {
                         "the node is leaving or removed; `cluster add-node` admits it again: name=" + target.getName());
             }
             requestState(client, isUndo ? ApiPaths.NODE_ACTIVATE : ApiPaths.NODE_DRAIN, target.getName());
-            waitForNode(client, target, (_, node) -> isUndo || node.leaderCount() == 0);
+            waitForNode(
+                    client,
+                    target,
+                    (_, node) -> isUndo || node.leaderCount() == 0,
+                    site -> Placements.describeDrainWait(site, target.getName().toString()));
         }
     }
 
@@ -186,13 +230,15 @@ final class ClusterCommand {
     private static SitePlacement waitForNode(
             ApiClient client,
             NodeCommand.Target target,
-            BiPredicate<SitePlacement, SitePlacement.NodePlacement> isDone) {
+            BiPredicate<SitePlacement, SitePlacement.NodePlacement> isDone,
+            Function<SitePlacement, String> describeReasons) {
         String name = target.getName().toString();
         Terminal.printDiagnostic("The change is stored, and continues if this command is interrupted.");
         SitePlacement placement = Placements.waitForPlacement(
                 client,
                 site -> isDone.test(site, site.findNode(name).orElseThrow()),
-                site -> Placements.describeNode(site.findNode(name).orElseThrow()));
+                site -> Placements.describeNode(site.findNode(name).orElseThrow()),
+                describeReasons);
         target.output.printResult(placement, Placements::printPlacement);
         return placement;
     }

@@ -71,7 +71,11 @@ final class RecoverCommand implements Runnable {
             request.setParameter("single_copy", true);
         }
         RecoveryPlan executed = client.fetchJson(request, RecoveryPlan.class);
-        Placements.waitForPlacement(client, placement -> placement.leaderlessCount() == 0, SitePlacement::site);
+        Placements.waitForPlacement(
+                client,
+                placement -> placement.leaderlessCount() == 0,
+                SitePlacement::site,
+                Placements::describeWaitReasons);
         output.printResult(
                 executed,
                 "Recovered %d partitions of %s. They now merge with %s; check the result with `twinsite verify`."

@@ -1,6 +1,7 @@
 package io.twinsite.tools.report;
 
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.MemberState;
 import io.twinsite.protocol.http.SitePlacement;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.api.ApiClient;
@@ -30,7 +31,10 @@ public final class Placements {
 
     /** Polls until {@code isDone}, and prints a line of progress every few seconds. */
     public static SitePlacement waitForPlacement(
-            ApiClient client, Predicate<SitePlacement> isDone, Function<SitePlacement, String> describeSubject) {
+            ApiClient client,
+            Predicate<SitePlacement> isDone,
+            Function<SitePlacement, String> describeSubject,
+            Function<SitePlacement, String> describeReasons) {
         SitePlacement site = readPlacement(client);
         for (int pollCount = 1; !isDone.test(site); pollCount++) {
             if (pollCount % POLLS_PER_PROGRESS_LINE == 0) {
@@ -39,7 +43,7 @@ public final class Placements {
                                 describeSubject.apply(site),
                                 site.changingCount(),
                                 site.leaderlessCount(),
-                                describeWaitReasons(site)));
+                                describeReasons.apply(site)));
             }
             Polling.sleep(POLL_INTERVAL);
             site = readPlacement(client);
@@ -50,9 +54,38 @@ public final class Placements {
     public static String describeWaitReasons(SitePlacement site) {
         return formatReason("No disk space for more replicas on %s.", site.nodesWithoutSpace())
                 + formatReason(
-                        "Waiting for the reinsertion of salvage files on %s, which needs the link and cluster version 3.",
-                        site.nodesWithPendingSalvage())
+                        "Waiting for the reinsertion of salvage files on %s, which needs the link, cluster version 3 and disk space.",
+                        listLeavingSalvageHolders(site, /* isReachable= */ true))
+                + formatReason(
+                        "Waiting for the salvage files on %s, which is unreachable. Start it or, if its disk is lost, repeat `cluster remove-node` and confirm the loss.",
+                        listLeavingSalvageHolders(site, /* isReachable= */ false))
+                + formatReason(
+                        "Cannot read %s. Recover its writes from the .ndjson.gz file beside it, and move it away.",
+                        site.unreadableSalvageFiles())
                 + formatReason("Waiting for the responses to queued writes on %s.", site.nodesWithQueuedWrites());
+    }
+
+    private static List<String> listLeavingSalvageHolders(SitePlacement site, boolean isReachable) {
+        return site.nodes().stream()
+                .filter(node -> node.state() == MemberState.LEAVING && node.reachable() == isReachable)
+                .map(SitePlacement.NodePlacement::name)
+                .filter(site.nodesWithPendingSalvage()::contains)
+                .toList();
+    }
+
+    /** Says what a drain of {@code name} waits for. */
+    public static String describeDrainWait(SitePlacement site, String name) {
+        List<String> ineligibleNodes = site.nodes().stream()
+                .filter(node -> !node.name().equals(name) && node.replicaCount() > 0)
+                .filter(node -> !node.reachable() || node.state() != MemberState.ACTIVE)
+                .map(node -> "%s (%s)".formatted(node.name(), node.reachable() ? formatState(node) : "unreachable"))
+                .toList();
+        return " Each leadership needs an up-to-date replica on another active, healthy node."
+                + formatReason("Cannot take over: %s.", ineligibleNodes);
+    }
+
+    private static String formatState(SitePlacement.NodePlacement node) {
+        return node.state().name().toLowerCase(Locale.ROOT);
     }
 
     private static String formatReason(String template, List<String> nodes) {
@@ -71,7 +104,7 @@ public final class Placements {
                 .forEach(node -> table.addRow(
                         node.name(),
                         node.rack(),
-                        node.state().name().toLowerCase(Locale.ROOT),
+                        formatState(node),
                         node.reachable() ? "yes" : "no",
                         node.replicaCount(),
                         node.reachable() ? node.leaderCount() : "unknown"));

@@ -13,7 +13,9 @@ import io.twinsite.tools.report.Placements;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -39,15 +41,10 @@ class PendingSalvageIT {
                 .as("reason to wait for a stopped node")
                 .contains("salvage files on west-1");
         CLUSTER.startNodes("west-1");
-        long deadlineNanos = System.nanoTime() + REMOVAL_TIMEOUT.toNanos();
-        while (scenario.readState() != MemberState.REMOVED && System.nanoTime() - deadlineNanos < 0) {
-            Thread.sleep(Duration.ofMillis(200));
-        }
+        waitForRemovalOrTimeout();
 
         Path directory = CLUSTER.getLocalCluster().getDataDirectory(NodeName.parse("west-1"));
-        try (var files = Files.list(directory.resolve("salvage"))) {
-            assertThat(files).anyMatch(file -> file.toString().endsWith(".pending"));
-        }
+        assertThat(findPendingFile(directory)).exists();
         assertThat(scenario.readState())
                 .as("state of a node with pending salvage files")
                 .isEqualTo(MemberState.LEAVING);
@@ -58,18 +55,57 @@ class PendingSalvageIT {
         CLUSTER.startNodes("west-1");
         assertThat(scenario.readState()).as("state after the node's restart").isEqualTo(MemberState.LEAVING);
 
-        // The restarted nodes know of no salvage files.
+        // Only west-3 and west-4 can remember the files, and west-2 becomes the coordinator.
         CLUSTER.getNode("west-1").kill();
         for (String name : List.of("west-2", "west-3", "west-4")) {
             CLUSTER.getNode(name).kill();
         }
+        CLUSTER.killAndEditDisk("west-2", "rm -f \"$1/salvage-holders.json\"");
         CLUSTER.startNodes("west-2", "west-3", "west-4");
+        waitForRemovalOrTimeout();
+        assertThat(scenario.readState())
+                .as("state after the other nodes' restart")
+                .isEqualTo(MemberState.LEAVING);
+        assertThat(CLUSTER.runTwinsite("cluster", "remove-node", "west-1")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("may exist nowhere else", "--yes");
+        // Without --url, the command would also forbid the node's start.
+        String url = "--url="
+                + CLUSTER.getClusterFile().getNode(NodeName.parse("west-3")).httpUrl();
+        assertThat(CLUSTER.runTwinsite("cluster", "remove-node", "west-1", "--yes", url)
+                        .assertSuccess()
+                        .stderr())
+                .contains("its disk is unchecked");
         Conditions.waitUntilAsserted(() -> assertThat(scenario.readState()).isEqualTo(MemberState.REMOVED));
+
+        Path pendingFile = findPendingFile(directory);
+        byte[] intactBytes = Files.readAllBytes(pendingFile);
+        Files.write(pendingFile, Arrays.copyOf(intactBytes, intactBytes.length / 2));
         CLUSTER.startNodes("west-1");
         Conditions.waitUntilAsserted(() -> assertThat(scenario.readState()).isEqualTo(MemberState.LEAVING));
 
         CLUSTER.getLink().healLink();
+        Conditions.waitUntilAsserted(
+                () -> assertThat(Placements.describeWaitReasons(Placements.readPlacement(CLUSTER.getClient("west"))))
+                        .contains("Cannot read west-1:" + pendingFile));
+        Files.move(Files.write(directory.resolve("intact"), intactBytes), pendingFile, StandardCopyOption.ATOMIC_MOVE);
         Conditions.waitUntilAsserted(() -> assertThat(scenario.readState()).isEqualTo(MemberState.REMOVED));
         CLUSTER.waitForDocument("east", "unshipped", "1");
+    }
+
+    private void waitForRemovalOrTimeout() throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + REMOVAL_TIMEOUT.toNanos();
+        while (scenario.readState() != MemberState.REMOVED && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(Duration.ofMillis(200));
+        }
+    }
+
+    private static Path findPendingFile(Path dataDirectory) throws IOException {
+        try (var files = Files.list(dataDirectory.resolve("salvage"))) {
+            return files.filter(file -> file.toString().endsWith(".pending"))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 }

@@ -9,8 +9,9 @@ import java.util.Optional;
  *
  * @param changingCount the partitions whose replicas or preferred leader are being changed now
  * @param nodesWithoutSpace the nodes that get no more replicas, because their disks would become full
- * @param nodesWithPendingSalvage the leaving nodes whose removal waits until their salvage files are reinserted
+ * @param nodesWithPendingSalvage the nodes, running or not, whose removal must wait until their salvage files are reinserted
  * @param nodesWithQueuedWrites the leaving nodes whose removal waits until they have answered their clients' writes
+ * @param unreadableSalvageFiles the pending salvage files that cannot be reinserted, as NODE:PATH
  */
 public record SitePlacement(
         String site,
@@ -20,12 +21,14 @@ public record SitePlacement(
         List<NodePlacement> nodes,
         List<String> nodesWithoutSpace,
         List<String> nodesWithPendingSalvage,
-        List<String> nodesWithQueuedWrites) {
+        List<String> nodesWithQueuedWrites,
+        List<String> unreadableSalvageFiles) {
     public SitePlacement {
         // A response from release 0.2.0 or earlier lacks these components.
         nodesWithoutSpace = Objects.requireNonNullElse(nodesWithoutSpace, List.of());
         nodesWithPendingSalvage = Objects.requireNonNullElse(nodesWithPendingSalvage, List.of());
         nodesWithQueuedWrites = Objects.requireNonNullElse(nodesWithQueuedWrites, List.of());
+        unreadableSalvageFiles = Objects.requireNonNullElse(unreadableSalvageFiles, List.of());
     }
 
     /** One present or former node. */

@@ -57,6 +57,7 @@ public final class SalvageForwarder {
             }
         } catch (IOException | RuntimeException failure) {
             if (Long.bitCount(++transfer.failureCount) == 1) {
+                services.storage().getSalvage().verifyFile(file);
                 LOG.warn(
                         "cannot reinsert a discarded replica's items yet: file={}, cause={}",
                         file.path(),

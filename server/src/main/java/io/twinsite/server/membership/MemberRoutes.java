@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ record MemberRoutes(
                 new Route(GET, ApiPaths.CLUSTER_STOP_CHECK, Permission.READ, this::checkStop, "nodes"),
                 createStateRoute(ApiPaths.NODE_ACTIVATE, MemberState.ACTIVE),
                 createStateRoute(ApiPaths.NODE_DRAIN, MemberState.DRAINED),
-                createStateRoute(ApiPaths.NODE_REMOVE, MemberState.LEAVING));
+                new Route(POST, ApiPaths.NODE_REMOVE, Permission.ADMINISTER, this::removeNode, "accept_loss"));
     }
 
     private Route createStateRoute(String path, MemberState state) {
@@ -49,6 +50,16 @@ record MemberRoutes(
             changeState(request.parameters().getValue("name", this::parseNode), state);
             return ApiResponse.ofJson(describeSite());
         });
+    }
+
+    private ApiResponse removeNode(ApiRequest request) {
+        int node = request.parameters().getValue("name", this::parseNode);
+        boolean acceptsLoss = request.parameters().getFlag("accept_loss");
+        changeState(node, MemberState.LEAVING);
+        if (acceptsLoss) {
+            placement.acceptSalvageLoss(node);
+        }
+        return ApiResponse.ofJson(describeSite());
     }
 
     private void changeState(int node, MemberState state) {
@@ -131,6 +142,7 @@ record MemberRoutes(
                 .filter(node -> !space.canStartMoves(node, 1))
                 .map(node -> new NodeName(services.self().site().getName(), node).toString())
                 .toList();
+        PlacementService.SalvageReport salvage = placement.collectSalvageReports();
 
         return new SitePlacement(
                 services.self().site().getName(),
@@ -139,13 +151,14 @@ record MemberRoutes(
                 replicas.countLeaderlessPartitions(),
                 nodes,
                 nodesWithoutSpace,
-                listLeavingNodes(placement::isAwaitingSalvage),
-                listLeavingNodes(placement::hasQueuedWrites));
+                listNodes(state -> state != MemberState.REMOVED, salvage.holders()::contains),
+                listNodes(state -> state == MemberState.LEAVING, placement::hasQueuedWrites),
+                salvage.unreadableFiles());
     }
 
-    private List<String> listLeavingNodes(IntPredicate filter) {
+    private List<String> listNodes(Predicate<MemberState> stateFilter, IntPredicate filter) {
         return registry.getSiteEntries().values().stream()
-                .filter(entry -> entry.state() == MemberState.LEAVING)
+                .filter(entry -> stateFilter.test(entry.state()))
                 .map(entry -> entry.member().name())
                 .filter(name -> filter.test(name.number()))
                 .map(NodeName::toString)
@@ -167,7 +180,7 @@ record MemberRoutes(
         return name.number();
     }
 
-    private static boolean isStaying(MemberState state) {
+    static boolean isStaying(MemberState state) {
         return state == MemberState.ACTIVE || state == MemberState.DRAINED;
     }
 }

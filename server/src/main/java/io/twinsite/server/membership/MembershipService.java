@@ -124,6 +124,8 @@ public final class MembershipService {
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
         startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
         startLoop("salvage-notices", LEAVING_POLL_INTERVAL, placement::announceSalvage);
+        startLoop("salvage-queries", LEAVING_POLL_INTERVAL, placement::refreshSalvageHolders);
+        startLoop("salvage-holders", placement::storeSalvageHolders);
         startLoop("placement", placement::executePlanIfDue);
     }
 

@@ -2,7 +2,7 @@ package io.twinsite.server.membership;
 
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.http.MemberState;
-import io.twinsite.server.gateway.Deadline;
+import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
@@ -11,15 +11,14 @@ import io.twinsite.shard.placement.PlacementCoordinator;
 import io.twinsite.shard.placement.PlacementCoordinator.Plan;
 import io.twinsite.shard.placement.PlacementCoordinator.SiteMember;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +27,11 @@ import org.slf4j.LoggerFactory;
 final class PlacementService {
     private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
     private static final Duration SALVAGE_QUERY_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration RECONNECT_TIMEOUT = Duration.ofMinutes(5);
 
     record SalvageNotice(int node, boolean hasPendingFiles) {}
+
+    /** {@code holders} are the nodes known to have pending files; {@code unreadableFiles} have the form NODE:PATH. */
+    record SalvageReport(List<Integer> holders, List<String> unreadableFiles) {}
 
     private final NodeServices services;
     private final MemberRegistry registry;
@@ -40,10 +41,13 @@ final class PlacementService {
     private final Procedure<SalvageNotice, Boolean> salvageNotice;
     private final Set<Integer> removedNodes = new HashSet<>();
 
-    /** Until when the removal of each node with pending salvage files waits for it to reconnect. Read by requests. */
-    private final Map<Integer, Deadline> salvageDeadlines = new ConcurrentHashMap<>();
+    private final SalvageHolderStore salvageHolders;
+    private final NodePoll<SalvageReport> salvagePoll;
 
+    /** Whether this node has reopened its removal, and its replicas count as pending salvage. */
     private volatile boolean isRemovalReopened;
+
+    private boolean hasAttemptedReopening;
     private boolean hasAnnouncedSalvage;
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
@@ -52,15 +56,18 @@ final class PlacementService {
         this.services = services;
         this.registry = registry;
         this.control = control;
+        this.salvageHolders = new SalvageHolderStore(services.config().dataDirectory());
+        this.salvagePoll = NodePoll.register(
+                services,
+                "membership.report_salvage",
+                SalvageReport.class,
+                SALVAGE_QUERY_TIMEOUT,
+                this::createSalvageReport);
         this.salvageQuery = new Procedure<>(
                 services, "membership.has_pending_salvage", NodeId.class, Boolean.class, _ -> hasPendingSalvage());
         this.salvageNotice =
                 new Procedure<>(services, "membership.announce_salvage", SalvageNotice.class, Boolean.class, notice -> {
-                    if (notice.hasPendingFiles()) {
-                        renewSalvageDeadline(notice.node());
-                    } else {
-                        salvageDeadlines.remove(notice.node());
-                    }
+                    salvageHolders.recordNode(notice.node(), notice.hasPendingFiles());
                     return true;
                 });
         this.coordinator = new PlacementCoordinator(
@@ -80,7 +87,10 @@ final class PlacementService {
      * without a node that is down, and only the leaders can tell whether its replicas need a salvage.
      */
     boolean reopenRemovalIfNeeded() {
-        isRemovalReopened = true;
+        // An earlier release's coordinator does not wait, so before version 3 the replicas justify only one attempt.
+        isRemovalReopened =
+                !hasAttemptedReopening || services.storage().getClusterVersion().isActive(ClusterVersion.V3);
+        hasAttemptedReopening = true;
         if (!hasPendingSalvage()) {
             return false;
         }
@@ -88,13 +98,15 @@ final class PlacementService {
         return true;
     }
 
-    // The replicas come first, because their salvage creates the files. An earlier release's coordinator would not
-    // wait.
+    // The replicas come first, because their salvage creates the files.
     private boolean hasPendingSalvage() {
-        return (isRemovalReopened
-                        && services.storage().getClusterVersion().isActive(ClusterVersion.V3)
-                        && control.hasLocalReplicaWithData())
+        return (isRemovalReopened && !isStaying(services.self().number()) && control.hasLocalReplicaWithData())
                 || !services.storage().getSalvage().listPendingFiles().isEmpty();
+    }
+
+    private boolean isStaying(int node) {
+        MemberTable.Entry entry = registry.getSiteEntries().get(node);
+        return entry != null && MemberRoutes.isStaying(entry.state());
     }
 
     /** Tells the site's nodes of pending files, and of their end, because this node may stop before its removal starts. */
@@ -102,15 +114,49 @@ final class PlacementService {
         var notice = new SalvageNotice(services.self().number(), hasPendingSalvage());
         if (notice.hasPendingFiles() || hasAnnouncedSalvage) {
             hasAnnouncedSalvage = notice.hasPendingFiles();
-            var _ = ReplicaControl.callNodes(
-                    services.members().getNodeIds(services.self().site()),
-                    node -> salvageNotice.callNode(node, notice, SALVAGE_QUERY_TIMEOUT));
+            broadcastNotice(notice);
         }
     }
 
-    boolean isAwaitingSalvage(int node) {
-        Deadline deadline = salvageDeadlines.get(node);
-        return deadline != null && !deadline.hasExpired();
+    /** Lets the removal of {@code node} complete without its files. A running node reports them again. */
+    void acceptSalvageLoss(int node) {
+        broadcastNotice(new SalvageNotice(node, false));
+    }
+
+    private void broadcastNotice(SalvageNotice notice) {
+        var _ = ReplicaControl.callNodes(
+                services.members().getNodeIds(services.self().site()),
+                node -> salvageNotice.callNode(node, notice, SALVAGE_QUERY_TIMEOUT));
+    }
+
+    /** Asks the known holders again, because this node can miss a notice, and a restarted holder sends no last one. */
+    void refreshSalvageHolders() {
+        salvageHolders.listNodes().forEach(this::querySalvage);
+    }
+
+    void storeSalvageHolders() {
+        salvageHolders.storeChangedNodes();
+    }
+
+    /** Merges the reports of the site's nodes, because one that was down or not yet added has missed the notices. */
+    SalvageReport collectSalvageReports() {
+        var holders = new TreeSet<>(salvageHolders.listNodes());
+        var unreadableFiles = new ArrayList<String>();
+        for (SalvageReport report : salvagePoll
+                .collectReports(services.members().getNodeIds(services.self().site()))
+                .values()) {
+            holders.addAll(report.holders());
+            unreadableFiles.addAll(report.unreadableFiles());
+        }
+        return new SalvageReport(List.copyOf(holders), unreadableFiles);
+    }
+
+    private SalvageReport createSalvageReport() {
+        return new SalvageReport(
+                salvageHolders.listNodes(),
+                services.storage().getSalvage().listUnreadableFiles().stream()
+                        .map(file -> services.config().name() + ":" + file.path())
+                        .toList());
     }
 
     boolean hasQueuedWrites(int node) {
@@ -118,7 +164,7 @@ final class PlacementService {
     }
 
     void executePlanIfDue() {
-        updateSalvageDeadlines();
+        queryLeavingNodes();
         SortedSet<Integer> connectedNodes = services
                 .members()
                 .getNodeIds(services.self().site())
@@ -141,22 +187,17 @@ final class PlacementService {
     }
 
     /** Runs on every node, because the coordinator can change while a leaving node restarts. */
-    private void updateSalvageDeadlines() {
+    private void queryLeavingNodes() {
         registry.getSiteEntries().forEach((node, entry) -> {
             if (entry.state() == MemberState.REMOVED) {
                 removedNodes.add(node);
             } else if (removedNodes.remove(node) && entry.state() == MemberState.LEAVING) {
                 // Only a node that may need a salvage reopens its removal, and it is not connected yet.
-                renewSalvageDeadline(node);
+                salvageHolders.recordNode(node, true);
             } else if (entry.state() == MemberState.LEAVING) {
                 querySalvage(node);
             }
         });
-    }
-
-    /** Returns whether the node had no deadline. */
-    private boolean renewSalvageDeadline(int node) {
-        return salvageDeadlines.put(node, Deadline.fromNow(RECONNECT_TIMEOUT)) == null;
     }
 
     // Peers and SDKs disconnect from a removed node, so its removal waits until it has answered its queued writes.
@@ -174,7 +215,7 @@ final class PlacementService {
             return false;
         }
         boolean isAnswerMissing = !querySalvage(node);
-        return isAnswerMissing || isAwaitingSalvage(node);
+        return isAnswerMissing || collectSalvageReports().holders().contains(node);
     }
 
     /** Returns false if the node got the query and has not answered. One that is down, or of release 0.2.0, cannot be asked. */
@@ -184,9 +225,8 @@ final class PlacementService {
             return true;
         }
         try {
-            if (!salvageQuery.callNode(node, node, SALVAGE_QUERY_TIMEOUT)) {
-                salvageDeadlines.remove(nodeNumber);
-            } else if (renewSalvageDeadline(nodeNumber)) {
+            boolean hasPendingFiles = salvageQuery.callNode(node, node, SALVAGE_QUERY_TIMEOUT);
+            if (salvageHolders.recordNode(nodeNumber, hasPendingFiles) && hasPendingFiles) {
                 LOG.info("a removal waits until the node's salvage files are reinserted: node={}", node);
             }
             return true;

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 
 /** One discarded replica's items, each after its length, in gzip members. A negated length marks a conflict record that omits its winner's content, which equals the last one in the file. */
 public record PendingSalvageFile(Path path) {
@@ -65,8 +64,8 @@ public record PendingSalvageFile(Path path) {
     /** Visits items until {@code visitor} returns false. Returns true, with every checksum verified, if it never did. */
     public boolean visitItems(Predicate<SalvagedItem> visitor) {
         var winners = new WinnerDeduplicator();
-        try (var file = Files.newInputStream(path);
-                var input = new BufferedInputStream(new GZIPInputStream(new BufferedInputStream(file)))) {
+        try (var file = Files.newByteChannel(path);
+                var input = new BufferedInputStream(new StrictGzipInputStream(file))) {
             for (byte[] length = input.readNBytes(Integer.BYTES);
                     length.length > 0;
                     length = input.readNBytes(Integer.BYTES)) {
@@ -79,6 +78,15 @@ public record PendingSalvageFile(Path path) {
             return true;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** A damaged item can fail to decode before its checksum is reached. */
+    boolean isReadable() {
+        try {
+            return visitItems(_ -> true);
+        } catch (RuntimeException _) {
+            return false;
         }
     }
 

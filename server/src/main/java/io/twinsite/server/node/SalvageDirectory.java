@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,6 +44,7 @@ public final class SalvageDirectory implements SalvageStore {
     private final Path directory;
     private final Path partialDirectory;
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final Set<PendingSalvageFile> unreadableFiles = ConcurrentHashMap.newKeySet();
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("salvage").daemon().factory());
 
@@ -76,6 +78,19 @@ public final class SalvageDirectory implements SalvageStore {
                 .sorted()
                 .map(name -> new PendingSalvageFile(directory.resolve(name)))
                 .toList();
+    }
+
+    /** Reads {@code file} to its end, and records the result for {@link #listUnreadableFiles}. */
+    public void verifyFile(PendingSalvageFile file) {
+        if (file.isReadable()) {
+            unreadableFiles.remove(file);
+        } else {
+            unreadableFiles.add(file);
+        }
+    }
+
+    public List<PendingSalvageFile> listUnreadableFiles() {
+        return listPendingFiles().stream().filter(unreadableFiles::contains).toList();
     }
 
     private Stream<String> listFileNames() {

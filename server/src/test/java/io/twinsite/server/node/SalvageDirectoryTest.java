@@ -3,6 +3,7 @@ package io.twinsite.server.node;
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
@@ -11,6 +12,7 @@ import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageDirectoryTest {
     private static final int WINNER_BYTES = 100_000;
@@ -51,6 +55,67 @@ class SalvageDirectoryTest {
         assertThat(items)
                 .isEqualTo(Stream.concat(batch.stream(), batch.stream()).toList());
         assertThat(Files.size(pendingFile.path())).isLessThan(5 * WINNER_BYTES);
+    }
+
+    @Test
+    void readsIntactFileWhereverItsMembersEnd(@TempDir Path path) throws Exception {
+        var directory = new SalvageDirectory(path);
+        // These sizes put a member's end at each offset around the end of the read buffer.
+        for (int bodyBytes = 7900; bodyBytes < 8200; bodyBytes++) {
+            byte[] body = new byte[bodyBytes];
+            new Random(1).nextBytes(body);
+            var file = directory.createFile(0);
+            file.appendItems(List.of(createItem(WinnerContent.of(Content.ofRaw(0, body)))));
+            if (bodyBytes % 3 > 0) {
+                file.appendItems(List.of(createItem(WinnerContent.DELETED)));
+            }
+            file.completeFile(0).get();
+        }
+
+        directory.listPendingFiles().forEach(directory::verifyFile);
+
+        assertThat(directory.listPendingFiles()).hasSize(300);
+        assertThat(directory.listUnreadableFiles()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, WINNER_BYTES / 2})
+    void reportsDamageInLaterBatch(int offsetInBatch, @TempDir Path path) throws Exception {
+        var directory = new SalvageDirectory(path);
+        PendingSalvageFile file = createDamagedFile(directory, 1, offsetInBatch);
+
+        directory.verifyFile(file);
+
+        assertThat(directory.listUnreadableFiles()).containsExactly(file);
+        file.deleteFile();
+        assertThat(directory.listUnreadableFiles()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*items of the intact batch.*")
+    void readsIntactBatchAfterDamagedOne(@TempDir Path path) throws Exception {
+        PendingSalvageFile file = createDamagedFile(new SalvageDirectory(path), 0, WINNER_BYTES / 2);
+        var items = new ArrayList<SalvagedItem>();
+
+        var _ = catchThrowable(() -> file.visitItems(items::add));
+
+        assertThat(items.contains(createItem(createWinner(1))))
+                .as("items of the intact batch")
+                .isTrue();
+    }
+
+    /** Writes two equal batches, and flips a bit in one. */
+    private static PendingSalvageFile createDamagedFile(SalvageDirectory directory, int batchIndex, int offsetInBatch)
+            throws Exception {
+        var file = directory.createFile(0);
+        file.appendItems(List.of(createItem(createWinner(1))));
+        file.appendItems(List.of(createItem(createWinner(1))));
+        file.completeFile(0).get();
+        PendingSalvageFile pendingFile = directory.listPendingFiles().getFirst();
+        byte[] bytes = Files.readAllBytes(pendingFile.path());
+        bytes[batchIndex * bytes.length / 2 + offsetInBatch] ^= 1;
+        Files.write(pendingFile.path(), bytes);
+        return pendingFile;
     }
 
     private static WinnerContent createWinner(long seed) {
