@@ -41,7 +41,7 @@ public final class DocumentWriter {
     public DocumentWriter(LeaderState state, BooleanSupplier mayHaveLostCasValues) {
         this.state = state;
         this.mayHaveLostCasValues = mayHaveLostCasValues;
-        this.restoreGap = new RestoreGap(state);
+        this.restoreGap = new RestoreGap(state, mayHaveLostCasValues);
     }
 
     /** Returns the newest metadata. An absent key reads as deleted, with {@link Version#NONE} and CAS 0. */
@@ -168,6 +168,7 @@ public final class DocumentWriter {
             Key key, DocumentMetadata current, Version version, @Nullable Content content, Attributes localAttributes) {
         var document =
                 createDocument(key, current, version, current.vector().withVersion(version), content, localAttributes);
+        restoreGap.recordLocalWrite(document.metadata());
         long sequence = state.incrementSequence(HeaderField.LAST_SEQUENCE);
         state.addEffect(
                 new Effect.LocalWrite(document, sequence, state.getClock().stampMutation()));
@@ -177,6 +178,7 @@ public final class DocumentWriter {
     /** Stores a write from the other site. Null {@code content} writes a tombstone. */
     public void writeReplicated(
             Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable Content content) {
+        restoreGap.recordReplicatedWrite(version);
         state.addEffect(new Effect.ReplicatedWrite(
                 createDocument(key, current, version, vector, content, current.localAttributes())));
     }

@@ -90,6 +90,11 @@ public final class LeaderState {
         return log;
     }
 
+    /** Returns whether a restart or a forced recovery may have lost entries that no handshake has checked for since. */
+    public boolean mayHaveRegressed() {
+        return log.isHistoryUnconfirmed() || log.getRecoveryEpoch() != getValue(HeaderField.RECOVERY_EPOCH);
+    }
+
     /** Returns whether the leadership has ended. */
     public boolean isClosed() {
         return isClosed;

@@ -8,7 +8,6 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.partition.state.HeaderField;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -71,8 +70,7 @@ public final class StaleReadGuard {
         this.merge = merge;
         this.dispatcher = dispatcher;
         this.startNanos = state.getContext().getMonotonicNanos();
-        this.mayHaveRegressed = state.getLog().isHistoryUnconfirmed()
-                || state.getLog().getRecoveryEpoch() != state.getValue(HeaderField.RECOVERY_EPOCH);
+        this.mayHaveRegressed = state.mayHaveRegressed();
     }
 
     /** Delays or refuses {@code request} if its answer could come from an old document, and returns whether it did. */

@@ -20,7 +20,7 @@ final class PartitionPair {
     static final ReplicatorSettings ALWAYS_ELIDING =
             new ReplicatorSettings(Duration.ZERO, Duration.ofMillis(50), Duration.ZERO);
 
-    private static final Duration TURN = Duration.ofMillis(20);
+    static final Duration TURN = Duration.ofMillis(20);
 
     final RandomGenerator random;
     final StoreSettings storeSettings;

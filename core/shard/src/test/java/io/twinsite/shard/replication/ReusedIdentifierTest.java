@@ -8,15 +8,19 @@ import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ConflictFeedPage;
+import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feed sequences count upward, as do versions and CAS values in the future. A restored site repeats those counts. */
@@ -70,6 +74,156 @@ class ReusedIdentifierTest {
         pair.waitUntilConverged();
 
         assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    /** The forgotten write and the new one follow the same write of the other site. */
+    @ParameterizedTest
+    @ValueSource(strings = {"PT1H", "PT4.5S"})
+    void issuesNoForgottenVersionAfterReplicatedWrite(Duration peerClockOffset) {
+        restored.writeDocument("pallet", "initial");
+        pair.waitUntilConverged();
+        restored.lockDocument("pallet", Duration.ofSeconds(1));
+        pair.west.clockOffsetNanos = peerClockOffset.toNanos();
+        pair.west.writeDocument("pallet", "queued");
+        pair.advanceTime(Duration.ofMillis(500));
+        assertThat(restored.getStatus().deferredCount()).isOne();
+        var backup = restored.createBackup();
+        pair.waitUntilConverged();
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        pair.advanceTime(Duration.ofMillis(1500));
+        assertThat(restored.readDocuments().get("pallet").body()).isEqualTo("queued");
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+        assertUniqueVersions();
+    }
+
+    static Stream<Arguments> listMergeCases() {
+        return IntStream.of(0, 2, 4, 6, 8, 12, 16, 100)
+                .boxed()
+                .flatMap(turnCount -> Stream.of(Arguments.of(turnCount, false), Arguments.of(turnCount, true)));
+    }
+
+    /** The other site has only the first of the forgotten writes. */
+    @ParameterizedTest
+    @MethodSource("listMergeCases")
+    void issuesNoForgottenVersionDuringOrAfterMerge(int turnCount, boolean hasFailover) {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        var backup = restored.createBackup();
+        restored.writeDocument("pallet", "shipped");
+        pair.waitUntilConverged();
+        pair.setLinkStalled(true);
+        restored.writeDocument("pallet", "unshipped");
+        pair.advanceTime(Duration.ofMillis(200));
+        restored.outgoingFrames.clear();
+
+        restoreUntilMergeStarts(backup);
+        pair.advanceTime(PartitionPair.TURN.multipliedBy(turnCount));
+        if (hasFailover) {
+            restored.failOver();
+        }
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertThat(restored.readDocuments().get("pallet").body()).isEqualTo("new");
+        assertUniqueVersions();
+    }
+
+    @Test
+    void issuesNoForgottenVersionAfterForcedRecovery() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        var backup = restored.createBackup();
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.forceRecovery();
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+        assertUniqueVersions();
+    }
+
+    /** With a shared version, the first new write would take the only record. */
+    @Test
+    void recordsForgottenWriteThatSeveralNewWritesReplace() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        var backup = restored.createBackup();
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+
+        restoreUntilMergeStarts(backup);
+        restored.failOver();
+        restored.writeDocument("pallet", "first");
+        restored.writeDocument("pallet", "second");
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    /** The second leader cannot distinguish the write from one that was queued before the backup. */
+    @Test
+    @ExpectedFailure(messagePattern = "Found duplicate")
+    void issuesNoForgottenVersionToWriteQueuedBeforeFailover() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        restored.lockDocument("pallet", Duration.ofSeconds(2));
+        pair.advanceTime(Duration.ofMillis(200));
+        var backup = restored.createBackup();
+        restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofSeconds(3));
+        pair.waitUntilConverged();
+
+        restored.restoreBackup(backup);
+        restored.writeDocument("pallet", "new");
+        pair.advanceTime(Duration.ofMillis(200));
+        restored.failOver();
+        pair.waitUntilConverged();
+
+        assertUniqueVersions();
+    }
+
+    /** No disk knows of the forgotten write, so the state equals that after a restart and a failover. */
+    @Test
+    @ExpectedFailure(messagePattern = "Found duplicate")
+    void issuesNoUnshippedVersionAfterUndetectedRestoreAndFailover() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        var backup = restored.createBackup();
+        pair.setLinkStalled(true);
+        restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofMillis(200));
+        restored.outgoingFrames.clear();
+
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+        restored.failOver();
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertUniqueVersions();
+    }
+
+    @Test
+    void addsOneGapToHotDocumentDuringMerge() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        var backup = restored.createBackup();
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+        restoreUntilMergeStarts(backup);
+        pair.setLinkStalled(true);
+        pair.allWrites.clear();
+
+        IntStream.range(0, 100).forEach(_ -> restored.writeDocument("pallet", "new"));
+        pair.waitUntilConverged();
+
+        assertThat(pair.allWrites.getLast().version().timestamp())
+                .isEqualTo(pair.allWrites.getFirst().version().timestamp() + 99);
     }
 
     @ParameterizedTest
@@ -257,6 +411,21 @@ class ReusedIdentifierTest {
         pair.waitUntilConverged();
 
         assertThat(restored.getCas("pallet")).isGreaterThan(removedCas);
+    }
+
+    private void restoreUntilMergeStarts(PartitionHost.Backup backup) {
+        restored.restoreBackup(backup);
+        pair.setLinkStalled(false);
+        for (int turnCount = 0; restored.getStatus().recoveryState() == RecoveryState.NONE; turnCount++) {
+            assertThat(turnCount).as("turns until the merge starts").isLessThan(500);
+            pair.advanceTime(PartitionPair.TURN);
+        }
+    }
+
+    private void assertUniqueVersions() {
+        assertThat(pair.allWrites)
+                .map(write -> List.of(write.key(), write.version()))
+                .doesNotHaveDuplicates();
     }
 
     private void writeFutureDocument(boolean isOwnClockAhead) {
