@@ -99,11 +99,13 @@ final class DocumentRoutes {
         requireNoAbsenceCondition(request);
         Key key = request.parameters().getKey();
         Condition condition = DocumentHeaders.findMatchCondition(request).orElse(Condition.NONE);
-        if (condition.kind() == Condition.Kind.CAS) {
+        boolean canSendCondition = documents.supportsLockConditions();
+        if (!canSendCondition && condition.kind() == Condition.Kind.CAS) {
             requireMatchUnlessLocked(key, condition);
         }
-        var lock = StoreResponses.requireSuccess(
-                documents.executeRequest(new Request.Lock(key, duration.toMillis())), Response.LockGranted.class);
+        var lockRequest = new Request.Lock(key, duration.toMillis(), canSendCondition ? condition : Condition.NONE);
+        var lock = StoreResponses.requireSuccess(documents.executeRequest(lockRequest), Response.LockGranted.class);
+        // This fails only if the leader did not test the condition.
         var failure = LocalWriter.checkCondition(key, condition, lock.document().metadata());
         if (failure != null) {
             // If the unlock fails, the lock expires.

@@ -89,6 +89,11 @@ public final class DocumentGateway {
         return router.callLeader(router.getLocalSite(), request.key(), procedure, request, policy);
     }
 
+    /** Returns whether every leader tests the condition of a {@link Request.Lock}. */
+    public boolean supportsLockConditions() {
+        return services.storage().getClusterVersion().isActive(ClusterVersion.V3);
+    }
+
     /** Returns once {@code write} is answered or durably queued. The result waits for the response, and holds no body. */
     public Supplier<Response> startWrite(Request.Write write) {
         if (services.storage().getClusterVersion().isActive(ClusterVersion.V3)) {

@@ -40,7 +40,16 @@ class RpcCodecTest {
                                 new Update.Edit(List.of(AttributeEdit.ofUpsert("_import.at", "1")), null, true),
                                 Condition.NONE),
                         new Request.Lock(KEY, 30_000),
+                        new Request.Lock(KEY, 30_000, Condition.ofCas(7)),
                         new Request.Unlock(KEY, -2)));
+    }
+
+    @Test
+    void decodesLockOfEarlierReleaseAsUnconditional() {
+        byte[] bytes = RpcCodec.encodeValue(Map.of("Lock", Map.of("key", KEY, "durationMillis", 1000)));
+
+        assertThat(RpcCodec.decodeValue(bytes, 0, Request.class))
+                .isEqualTo(new Request.Lock(KEY, 1000, Condition.NONE));
     }
 
     @Test

@@ -3,7 +3,7 @@ package io.twinsite.partition.api;
 import io.twinsite.model.Limits;
 
 /**
- * The precondition of a write, tested when the write arrives and again when it is applied.
+ * The precondition of a write or a lock, tested when the request arrives and again when it is applied.
  *
  * @param cas for {@code Kind.CAS}, a CAS value or a lock token
  */

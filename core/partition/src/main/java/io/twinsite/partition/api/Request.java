@@ -1,6 +1,7 @@
 package io.twinsite.partition.api;
 
 import io.twinsite.model.Key;
+import java.util.Objects;
 
 /** A client's operation on one document. Any request may be answered with a {@link Response.Failure}. */
 public sealed interface Request {
@@ -26,8 +27,20 @@ public sealed interface Request {
         }
     }
 
-    /** Locks a live document. Answered with {@link Response.LockGranted}. */
-    record Lock(Key key, long durationMillis) implements Request {}
+    /**
+     * Locks a live document. Answered with {@link Response.LockGranted}.
+     *
+     * @param condition must hold at the grant. Needs cluster version 3: earlier releases neither send nor read it
+     */
+    record Lock(Key key, long durationMillis, Condition condition) implements Request {
+        public Lock {
+            condition = Objects.requireNonNullElse(condition, Condition.NONE);
+        }
+
+        public Lock(Key key, long durationMillis) {
+            this(key, durationMillis, Condition.NONE);
+        }
+    }
 
     /** Releases a lock. Answered with {@link Response.Unlocked}. */
     record Unlock(Key key, long token) implements Request {}

@@ -3,6 +3,7 @@ package io.twinsite.partition.lock;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
@@ -13,6 +14,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.conflict.LoserBases;
 import io.twinsite.partition.document.Failures;
+import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderClock;
@@ -64,7 +66,7 @@ final class DocumentLock {
      * A lock request that waits for the entries before {@code position}. It is not replicated: after a failover no
      * client would receive its token.
      */
-    private record QueuedLock(long position, long durationMillis, Consumer<Response> callback) {}
+    private record QueuedLock(long position, Request.Lock request, Consumer<Response> callback) {}
 
     /** {@code onRemoved} runs when the document has neither a lock nor a queue any more. */
     DocumentLock(LockServices services, Key key, LockRecord lockRecord, Runnable onRemoved) {
@@ -80,6 +82,13 @@ final class DocumentLock {
         this.loserBases = new LoserBases(state, services.winners(), key);
         this.applier = new QueuedWriteApplier(services, key, lockRecord, loserBases);
         this.drainTask = new BatchTask(state, WorkClass.LOCK_DRAIN, this::drainBatch);
+    }
+
+    /** Returns why {@code request} cannot lock a document with {@code metadata}, or null. */
+    static Response.@Nullable Failure checkGrant(Request.Lock request, DocumentMetadata metadata) {
+        return metadata.deleted()
+                ? Failures.ofNotFound(request.key())
+                : LocalWriter.checkCondition(request.key(), request.condition(), metadata);
     }
 
     LockRecord getRecord() {
@@ -149,8 +158,8 @@ final class DocumentLock {
     }
 
     /** Grants the lock now or, if there is a queue, after its present entries. No lock may be held or queued. */
-    void requestLock(long durationMillis, Consumer<Response> callback) {
-        queuedLock = new QueuedLock(lockRecord.tailPosition, durationMillis, callback);
+    void requestLock(Request.Lock request, Consumer<Response> callback) {
+        queuedLock = new QueuedLock(lockRecord.tailPosition, request, callback);
         if (lockRecord.getQueueLength() == 0) {
             grantQueuedLockIfNext();
             saveRecord();
@@ -368,25 +377,26 @@ final class DocumentLock {
     }
 
     private void grantQueuedLockIfNext() {
-        var request = queuedLock;
-        if (request != null && request.position() == lockRecord.headPosition) {
+        var next = queuedLock;
+        if (next != null && next.position() == lockRecord.headPosition) {
             queuedLock = null;
             heldMismatches.sendReplies();
             Response response;
             try {
-                response = grantLock(request.durationMillis());
+                response = grantLock(next.request());
             } catch (CorruptionException damage) {
                 state.reportDamage(damage);
                 response = Replies.NOT_LEADER;
             }
-            services.replies().sendResult(request.callback(), response);
+            services.replies().sendResult(next.callback(), response);
         }
     }
 
-    private Response grantLock(long durationMillis) {
+    private Response grantLock(Request.Lock request) {
         var metadata = services.documents().getMetadata(key);
-        if (metadata.deleted()) {
-            return Failures.ofNotFound(key);
+        var failure = checkGrant(request, metadata);
+        if (failure != null) {
+            return failure;
         }
         Content content;
         try {
@@ -395,7 +405,7 @@ final class DocumentLock {
             return services.damageCheck().createFailure(key);
         }
         lockRecord.token = createToken();
-        long durationNanos = TimeUnit.MILLISECONDS.toNanos(durationMillis);
+        long durationNanos = TimeUnit.MILLISECONDS.toNanos(request.durationMillis());
         lockRecord.expiryNanos = clock.logReading() + durationNanos;
         var context = state.getContext();
         lockRecord.remoteExpiry =

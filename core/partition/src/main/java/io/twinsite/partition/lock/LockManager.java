@@ -123,12 +123,13 @@ public final class LockManager {
         var refusal = lock == null ? state.getContext().getResourceLimits().checkLock() : null;
         if (refusal != null) {
             callback.accept(refusal);
-        } else if (lock == null && services.documents().getMetadata(key).deleted()) {
-            replies.sendResult(callback, Failures.ofNotFound(key));
-        } else if (lock != null && (lock.isLocked() || lock.isLockQueued())) {
-            replies.sendResult(callback, Failures.ofLocked(key));
+            return;
+        }
+        var failure = findLockFailure(lock, request);
+        if (failure != null) {
+            replies.sendResult(callback, failure);
         } else {
-            getOrCreateLock(key).requestLock(request.durationMillis(), callback);
+            getOrCreateLock(key).requestLock(request, callback);
         }
     }
 
@@ -178,6 +179,20 @@ public final class LockManager {
     private boolean isHeldBy(Key key, long token) {
         var lock = locks.get(key);
         return lock != null && lock.isHeldBy(token);
+    }
+
+    private Response.@Nullable Failure findLockFailure(@Nullable DocumentLock lock, Request.Lock request) {
+        var key = request.key();
+        if (lock != null && lock.isLocked()) {
+            return Failures.ofLocked(key);
+        }
+        var metadata = services.documents().getMetadata(key);
+        // A stale CAS stays stale, but a queued write may create a missing document.
+        var failure = DocumentLock.checkGrant(request, metadata);
+        if (failure != null && (lock == null || !metadata.deleted())) {
+            return failure;
+        }
+        return lock != null && lock.isLockQueued() ? Failures.ofLocked(key) : null;
     }
 
     // A queued write whose condition is already false would time out as ambiguous, and could succeed much later.
