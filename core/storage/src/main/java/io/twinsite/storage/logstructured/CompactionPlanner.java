@@ -18,6 +18,9 @@ final class CompactionPlanner {
     private static final int MAX_SOURCE_COUNT = 8;
     private static final int SMALL_SEGMENT_DIVISOR = 4;
 
+    /** An open segment is sealed early only for this fraction of a segment in garbage, which limits the small files. */
+    private static final int MIN_OPEN_GARBAGE_DIVISOR = 32;
+
     /** The share of the free space for copies whose sources still exist. A full node then stays above half its reserve. */
     private static final double MAX_PENDING_COPY_FRACTION = 0.25;
 
@@ -90,6 +93,22 @@ final class CompactionPlanner {
                 .filter(candidate -> candidate.getFileBytes() > candidate.liveBytes())
                 .sorted(Comparator.comparingDouble(Candidate::getBenefitPerCost).reversed())
                 .toList());
+    }
+
+    /** Returns the {@code open} segments to seal, so that their garbage can be collected. Requires scarce space. */
+    List<Segment> selectSegmentsToSeal(List<Segment> open) {
+        double openExcessBytes = open.stream()
+                .mapToDouble(
+                        segment -> segment.getOpenFileBytes() - segment.getLiveBytes() * SCARCE_SPACE_AMPLIFICATION)
+                .sum();
+        if (excessBytes + openExcessBytes <= 0) {
+            return List.of();
+        }
+        return open.stream()
+                .filter(segment -> !segment.isSealRequested()
+                        && segment.getOpenFileBytes() - segment.getLiveBytes()
+                                >= segmentBytes / MIN_OPEN_GARBAGE_DIVISOR)
+                .toList();
     }
 
     private List<Segment> selectPrefix(List<Candidate> ordered) {

@@ -95,6 +95,9 @@ final class GarbageCollector {
         List<Segment> collectable = space.isScarce() ? sealed : retainedSegments.selectCollectable(sealed);
         collectable.stream().filter(segment -> segment.getLiveBytes() == 0).forEach(this::reclaimSegment);
         var planner = new CompactionPlanner(collectable, segmentBytes, space, compactor.getPendingCopyBytes());
+        if (space.isScarce()) {
+            sealOpenSegments(planner);
+        }
         if (segments.deleteSurplusFile(
                 space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos,
                 space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION)) {
@@ -105,6 +108,17 @@ final class GarbageCollector {
             return compactor.compactSegments(sources, planner.getWorkFraction()) ? 0 : NO_SPACE_NANOS;
         }
         return planner.isIdle() && sorter.sortNextSegment(collectable, startNanos) ? 0 : IDLE_NANOS;
+    }
+
+    private void sealOpenSegments(CompactionPlanner planner) {
+        List<Segment> open = segments.listSegments().stream()
+                .filter(segment -> !segment.isSealed())
+                .toList();
+        for (Segment segment : planner.selectSegmentsToSeal(open)) {
+            segment.requestSeal();
+            // Makes every shard flush, even an idle one.
+            epochs.startEpoch();
+        }
     }
 
     private FreeSpace estimateFreeSpace() {

@@ -31,6 +31,7 @@ public final class Segment {
     private volatile MemorySegment data;
     private volatile @Nullable SegmentMapping mapping;
     private volatile long fileBytes;
+    private volatile long recycledFileBytes;
     private volatile boolean isDamaged;
     private volatile int unreportedDamageCount = 1;
     private volatile boolean hasReadFailed;
@@ -58,6 +59,15 @@ public final class Segment {
 
     public long getFileBytes() {
         return fileBytes;
+    }
+
+    /** Returns the size of an unsealed segment's file, which exceeds its records if it was recycled. */
+    public long getOpenFileBytes() {
+        return Math.max(fileBytes, recycledFileBytes);
+    }
+
+    void setRecycledFileBytes(long byteCount) {
+        recycledFileBytes = byteCount;
     }
 
     /** Returns the rounded size of the records that an index refers to. */
@@ -96,7 +106,7 @@ public final class Segment {
         isSealRequested = true;
     }
 
-    boolean isSealRequested() {
+    public boolean isSealRequested() {
         return isSealRequested;
     }
 

@@ -95,7 +95,12 @@ public final class SegmentTable implements AutoCloseable {
     /** Like {@link #createSegment}, for a segment that will become full. It overwrites a spare file if there is one. */
     public synchronized Segment recycleSegment(MemorySegment buffer) {
         SpareFile spare = spareFiles.takeLargestFile();
-        return spare == null ? createSegment(buffer) : addSegment(spare.segmentId(), buffer, /* bindsRecords= */ true);
+        if (spare == null) {
+            return createSegment(buffer);
+        }
+        Segment segment = addSegment(spare.segmentId(), buffer, /* bindsRecords= */ true);
+        segment.setRecycledFileBytes(spare.sizeBytes());
+        return segment;
     }
 
     /** Removes a segment that no index, durable or not, refers to. Its file becomes a spare. */

@@ -53,6 +53,29 @@ class ScarceSpaceTest {
     }
 
     @Test
+    void freesGarbageInOpenSegments() {
+        removeDocuments(_ -> true);
+
+        runWithCapacity(initialBytes + SEGMENT_BYTES, Duration.ofMinutes(1));
+
+        assertThat(getUsedBytes()).isZero();
+    }
+
+    @Test
+    void freesUnusedEndOfRecycledFile() {
+        // The rewrite retires the first segments, and the next open segments recycle their files.
+        DOCUMENTS.forEach(engine::putDocument);
+        engine.runFor(Duration.ofSeconds(25));
+        IntStream.range(0, 200).forEach(number -> engine.putDocument(DOCUMENTS.get(number)));
+        removeDocuments(number -> number >= 200);
+
+        runWithCapacity(3 * initialBytes, Duration.ofMinutes(1));
+
+        assertThat(getUsedBytes()).isLessThan(initialBytes * 200 / DOCUMENTS.size() * 105 / 100);
+        assertDocumentsRemain(number -> number >= 200);
+    }
+
+    @Test
     void freesSpaceWithRoomForOneCopy() {
         removeDocuments(ScarceSpaceTest::isSeventh);
 
