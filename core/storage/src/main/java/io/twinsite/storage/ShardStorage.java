@@ -34,8 +34,8 @@ public interface ShardStorage {
      */
     <T> T readResident(Supplier<T> read);
 
-    /** Restores the empty {@code ring} from its file, and saves it with every flush. Call it once, before any write. */
-    void attachRing(RingContent ring);
+    /** Restores the empty {@code ring} from its file, and saves it with every flush. Call it before any write. */
+    void attachRing(String fileExtension, RingContent ring);
 
     /** Makes everything written so far durable soon, without waiting for the flush interval. */
     void requestFlush();

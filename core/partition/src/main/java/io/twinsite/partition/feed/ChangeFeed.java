@@ -26,6 +26,7 @@ public final class ChangeFeed {
     private static final int EXPORTED_BLOCK_BYTES = 32 << 10;
 
     private final ChangeRing ring;
+    private final ChangeRing importRing;
     private final DocumentTable documents;
     private final LostDocuments lostDocuments;
     private final AtomicLong publishedSequence = new AtomicLong();
@@ -34,19 +35,26 @@ public final class ChangeFeed {
     private long lastSequence;
     private long removedSequence;
 
+    // The last change of the installed snapshot. It and the earlier ones are in importRing, the later ones in ring.
+    private long snapshotOffset = ChangeRing.NO_RECORD;
+    private long snapshotSequence;
+
     // The last change of the snapshot that is being imported.
     private long importedOffset = ChangeRing.NO_RECORD;
     private long importedSequence;
 
-    public ChangeFeed(ChangeRing ring, DocumentTable documents, LostDocuments lostDocuments) {
-        this.ring = ring;
+    public ChangeFeed(ChangeRings rings, DocumentTable documents, LostDocuments lostDocuments) {
+        this.ring = rings.applied();
+        this.importRing = rings.imported();
         this.documents = documents;
         this.lostDocuments = lostDocuments;
     }
 
     /** Forgets the retained changes, because the state was replaced by one at {@code sequence}. Adopts imported ones. */
     public void resetSequences(long sequence, long newRemovedSequence) {
-        lastOffset = sequence == importedSequence ? importedOffset : ChangeRing.NO_RECORD;
+        lastOffset = ChangeRing.NO_RECORD;
+        snapshotOffset = sequence == importedSequence ? importedOffset : ChangeRing.NO_RECORD;
+        snapshotSequence = sequence == importedSequence ? sequence : 0;
         importedOffset = ChangeRing.NO_RECORD;
         importedSequence = 0;
         lastSequence = sequence;
@@ -56,21 +64,21 @@ public final class ChangeFeed {
 
     /** Returns the retained changes for a snapshot, oldest first. A block holds the sequence before it, then records. */
     public List<byte[]> exportChanges() {
-        long[] offsets = LongStream.iterate(lastOffset, ring::isRetained, ring::getPreviousOffset)
-                .toArray();
+        long[] offsets = listExportedOffsets();
         var blocks = new ArrayList<byte[]>();
         var writer = new ByteWriter();
         for (int remainingCount = offsets.length; remainingCount > 0; writer.clear()) {
             writer.writeVarLong(lastSequence - remainingCount);
             while (remainingCount > 0 && writer.getSize() < EXPORTED_BLOCK_BYTES) {
-                ring.writeRecord(offsets[--remainingCount], writer);
+                remainingCount--;
+                getRing(lastSequence - remainingCount).writeRecord(offsets[remainingCount], writer);
             }
             blocks.add(writer.toByteArray());
         }
         return blocks;
     }
 
-    /** Adds the next block of {@link #exportChanges} to the ring. The feed serves it after {@link #resetSequences}. */
+    /** Adds the next block of {@link #exportChanges} to its ring. The feed serves it after {@link #resetSequences}. */
     public void importChanges(byte[] block) {
         var reader = new ByteReader(block);
         long precedingSequence = reader.readVarLong();
@@ -79,28 +87,45 @@ public final class ChangeFeed {
             importedSequence = precedingSequence;
         }
         while (reader.hasRemaining()) {
-            importedOffset = ring.appendRecord(importedOffset, reader);
+            importedOffset = importRing.appendRecord(importedOffset, reader);
             importedSequence++;
         }
     }
 
-    /** Writes a reference to the last change in this shard's ring, if it is retained. */
+    /** Writes a reference to the last change in each of this shard's rings, if it is retained. */
     public void writeRingReference(ByteWriter writer) {
-        if (ring.isRetained(lastOffset)) {
-            writer.writeVarLong(lastOffset);
+        boolean hasSnapshotChanges = importRing.isRetained(snapshotOffset);
+        if (ring.isRetained(lastOffset) || hasSnapshotChanges) {
+            writer.writeVarLong(Math.max(0, lastOffset));
             writer.writeLong(ring.computeChecksum(lastOffset, lastSequence));
+        }
+        if (hasSnapshotChanges) {
+            writer.writeVarLong(snapshotSequence);
+            writer.writeVarLong(snapshotOffset);
+            writer.writeLong(importRing.computeChecksum(snapshotOffset, snapshotSequence));
         }
     }
 
     /** Follows {@link #resetSequences}. Ignores a reference into another shard's ring, or into a part that was lost. */
     public void readRingReference(ByteReader reader) {
-        if (reader.hasRemaining()) {
-            long offset = reader.readVarLong();
-            long checksum = ring.computeChecksum(offset, lastSequence);
-            if (checksum != ChangeRing.NO_RECORD && checksum == reader.readLong()) {
-                lastOffset = offset;
-            }
+        // A header that came with imported changes refers to the exporter's rings.
+        if (!reader.hasRemaining() || snapshotOffset != ChangeRing.NO_RECORD) {
+            return;
         }
+        lastOffset = readOffset(reader, ring, lastSequence);
+        if (reader.hasRemaining()) {
+            long sequence = reader.readVarLong();
+            snapshotOffset = readOffset(reader, importRing, sequence);
+            snapshotSequence = snapshotOffset == ChangeRing.NO_RECORD ? 0 : sequence;
+        }
+    }
+
+    private static long readOffset(ByteReader reader, ChangeRing referencedRing, long sequence) {
+        long offset = reader.readVarLong();
+        long checksum = reader.readLong();
+        return checksum != ChangeRing.NO_RECORD && checksum == referencedRing.computeChecksum(offset, sequence)
+                ? offset
+                : ChangeRing.NO_RECORD;
     }
 
     /** See {@link io.twinsite.partition.api.PartitionQueries#getChangeSequenceView}. */
@@ -163,17 +188,48 @@ public final class ChangeFeed {
 
     /** Returns whether a retained change shows that {@code key} had {@code version}. */
     public boolean containsVersion(Key key, Version version) {
-        long offset = lastOffset;
-        for (long sequence = lastSequence; ring.isRetained(offset); sequence--) {
-            if (ring.getTimestamp(offset) == version.timestamp()) {
-                var change = ring.readChange(offset, sequence);
+        long offset = getNewestOffset();
+        for (long sequence = lastSequence; getRing(sequence).isRetained(offset); sequence--) {
+            if (getRing(sequence).getTimestamp(offset) == version.timestamp()) {
+                var change = getRing(sequence).readChange(offset, sequence);
                 if (change.key().equals(key) && change.version().equals(version)) {
                     return true;
                 }
             }
-            offset = ring.getPreviousOffset(offset);
+            offset = getPreviousOffset(offset, sequence);
         }
         return false;
+    }
+
+    private ChangeRing getRing(long sequence) {
+        return sequence > snapshotSequence ? ring : importRing;
+    }
+
+    private long getNewestOffset() {
+        return lastSequence == snapshotSequence ? snapshotOffset : lastOffset;
+    }
+
+    /** Returns the offset of the change before {@code sequence}, which is retained at {@code offset}. */
+    private long getPreviousOffset(long offset, long sequence) {
+        return sequence - 1 == snapshotSequence
+                ? snapshotOffset
+                : getRing(sequence).getPreviousOffset(offset);
+    }
+
+    /** Returns the offsets of as many changes as one ring holds, newest first. */
+    private long[] listExportedOffsets() {
+        var offsets = LongStream.builder();
+        long remainingBytes = importRing.getCapacityBytes();
+        long offset = getNewestOffset();
+        for (long sequence = lastSequence; getRing(sequence).isRetained(offset); sequence--) {
+            remainingBytes -= getRing(sequence).getSizeBytes(offset);
+            if (remainingBytes < 0) {
+                break;
+            }
+            offsets.add(offset);
+            offset = getPreviousOffset(offset, sequence);
+        }
+        return offsets.build().toArray();
     }
 
     private ChangePage readPage(ChangeCursor cursor, int limit) {
@@ -193,16 +249,16 @@ public final class ChangeFeed {
         long afterSequence = cursor.sequence();
         long pageEndSequence = Math.min(lastSequence, afterSequence + limit);
         var changes = new ArrayList<Change>();
-        long offset = lastOffset;
+        long offset = getNewestOffset();
         for (long sequence = lastSequence; sequence > afterSequence; sequence--) {
-            if (!ring.isRetained(offset)) {
+            if (!getRing(sequence).isRetained(offset)) {
                 return null;
             }
             if (sequence <= pageEndSequence) {
-                var change = ring.readChange(offset, sequence);
+                var change = getRing(sequence).readChange(offset, sequence);
                 changes.add(sequence <= cursor.scanEndSequence() ? coalesceWithSkippedState(change, cursor) : change);
             }
-            offset = ring.getPreviousOffset(offset);
+            offset = getPreviousOffset(offset, sequence);
         }
         return new ChangePage(
                 changes.reversed(),

@@ -29,19 +29,19 @@ public final class ChangeRing implements RingContent {
     private final ClusterVersion clusterVersion;
     private final int capacityBytes;
     // A record that starts before capacityBytes runs on into the padding, of which the buffer's start gets a copy.
-    private final ByteBuffer buffer;
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long restoredStartOffset;
     private long endOffset;
 
     public ChangeRing(int capacityBytes, ClusterVersion clusterVersion) {
         this.clusterVersion = clusterVersion;
         this.capacityBytes = capacityBytes;
-        this.buffer = ByteBuffer.allocate(capacityBytes + MAX_RECORD_BYTES);
     }
 
     /** Appends a record, overwriting the oldest ones, and returns its offset. */
     @SuppressWarnings("EnumOrdinal") // The ring's file and snapshots hold the ordinal, so new kinds must come last.
     long appendRecord(long previousOffset, Key key, Change.Kind kind, long timestamp, Site site, long cas) {
+        allocateBufferIfEmpty();
         long offset = endOffset;
         int startPosition = seekRecord(offset).position();
         buffer.putLong(previousOffset)
@@ -104,6 +104,7 @@ public final class ChangeRing implements RingContent {
 
     @Override
     public void restoreBytes(long offset, byte[] bytes) {
+        allocateBufferIfEmpty();
         if (offset != endOffset) {
             restoredStartOffset = offset;
         }
@@ -116,7 +117,7 @@ public final class ChangeRing implements RingContent {
 
     /** Returns a checksum of {@code sequence} and the record at {@code offset}, or NO_RECORD unless it is retained. */
     long computeChecksum(long offset, long sequence) {
-        if (!isRetained(offset)) {
+        if (!isRetained(offset) || offset >= endOffset) {
             return NO_RECORD;
         }
         int position = seekRecord(offset).position();
@@ -149,6 +150,16 @@ public final class ChangeRing implements RingContent {
         byte[] keyBytes = new byte[Byte.toUnsignedInt(buffer.get())];
         buffer.get(keyBytes);
         return new Change(ChangeCursor.ofSequence(sequence), new Key(keyBytes), kind, version, cas, false);
+    }
+
+    int getSizeBytes(long offset) {
+        return getRecordBytes(seekRecord(offset).position());
+    }
+
+    private void allocateBufferIfEmpty() {
+        if (buffer.capacity() == 0) {
+            buffer = ByteBuffer.allocate(capacityBytes + MAX_RECORD_BYTES);
+        }
     }
 
     private int getRecordBytes(int position) {

@@ -8,7 +8,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.DictionaryRegistry;
-import io.twinsite.partition.feed.ChangeRing;
+import io.twinsite.partition.feed.ChangeRings;
 import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
@@ -49,7 +49,7 @@ public final class ShardContext {
     private final Budget fragmentBytes;
     private final FollowerPriority followerPriority;
     private final Budget salvageSlots = new Budget(1);
-    private final ChangeRing changeRing;
+    private final ChangeRings changeRings;
     private final RemoteClocks remoteClocks = new RemoteClocks();
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
@@ -87,8 +87,7 @@ public final class ShardContext {
         this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
         this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
         this.followerPriority = new FollowerPriority(clock);
-        this.changeRing = new ChangeRing(settings.changeFeedBytes(), clusterVersion);
-        storage.attachRing(changeRing);
+        this.changeRings = ChangeRings.open(storage, settings.changeFeedBytes(), clusterVersion);
     }
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */
@@ -249,8 +248,8 @@ public final class ShardContext {
         return scanEndNanos - nowNanos;
     }
 
-    public ChangeRing getChangeRing() {
-        return changeRing;
+    public ChangeRings getChangeRings() {
+        return changeRings;
     }
 
     public RemoteClocks getRemoteClocks() {

@@ -57,7 +57,7 @@ public final class AppliedState {
         this.fragments = new AppliedFragments(context.getFragmentBytes());
         this.storage = context.getStorage().getPartition(partition);
         this.lostDocuments = new LostDocuments(storage.getDocuments(), context.getClusterVersion());
-        this.changeFeed = new ChangeFeed(context.getChangeRing(), storage.getDocuments(), lostDocuments);
+        this.changeFeed = new ChangeFeed(context.getChangeRings(), storage.getDocuments(), lostDocuments);
         this.bodyDecoder =
                 new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
         this.clock = new ReplicaClock(context, header);

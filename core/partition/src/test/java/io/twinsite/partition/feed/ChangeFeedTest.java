@@ -105,25 +105,49 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "newest change of another partition")
     void keepsNewerChangesOfOtherPartitionsDuringImport() {
-        int capacityBytes = 4 << 10;
-        var exporter = new ChangeFeed(new ChangeRing(capacityBytes, ClusterVersion.createLatest()), null, null);
-        for (int sequence = 1; sequence <= 200; sequence++) {
-            var version = new Version(sequence, Site.EAST);
-            exporter.recordChange(
-                    KEY,
-                    Change.Kind.PUT,
-                    new DocumentMetadata(version, VersionVector.EMPTY, false, sequence, sequence, Attributes.EMPTY));
-        }
-        var ring = new ChangeRing(capacityBytes, ClusterVersion.createLatest());
-        long newestOffset = ring.appendRecord(ChangeRing.NO_RECORD, KEY, Change.Kind.PUT, 1000, Site.EAST, 1000);
+        var rings = createRings();
+        var other = createFeed(rings, 1000, 1);
 
-        exporter.exportChanges().forEach(new ChangeFeed(ring, null, null)::importChanges);
+        importFeed(rings, createFeed(createRings(), 0, 200), 200);
 
-        assertThat(ring.isRetained(newestOffset))
+        assertThat(other.containsVersion(KEY, new Version(1001, Site.EAST)))
                 .as("newest change of another partition")
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "newest change of an earlier snapshot")
+    void keepsNewerChangesOfEarlierSnapshotDuringImport() {
+        var rings = createRings();
+        var other = importFeed(rings, createFeed(createRings(), 1000, 1), 1);
+
+        importFeed(rings, createFeed(createRings(), 0, 200), 200);
+
+        assertThat(other.containsVersion(KEY, new Version(1001, Site.EAST)))
+                .as("newest change of an earlier snapshot")
+                .isTrue();
+    }
+
+    @Test
+    void retainsChangesBeforeAndAfterSnapshotAcrossRestartAndSecondSnapshot() {
+        east.putDocument(KEY, "a");
+        var cursor = east.getQueries().getEndCursor();
+        east.deleteDocument(KEY);
+        east.rebuildFollower();
+        east.failOver(0);
+        east.putDocument(KEY, "b");
+        var expectedChanges = east.getQueries().readChanges(cursor, 10).changes();
+        assertThat(expectedChanges).extracting(Change::kind).containsExactly(Change.Kind.DELETE, Change.Kind.PUT);
+
+        for (int round = 0; round < 3; round++) {
+            east.flushEngines();
+            east.restartReplicas();
+            assertThat(east.getQueries().readChanges(cursor, 10).changes()).isEqualTo(expectedChanges);
+            east.rebuildFollower();
+            east.failOver(0);
+            assertThat(east.getQueries().readChanges(cursor, 10).changes()).isEqualTo(expectedChanges);
+        }
     }
 
     @Test
@@ -196,5 +220,30 @@ class ChangeFeedTest {
     @Test
     void rejectsMalformedCursor() {
         assertThatThrownBy(() -> ChangeCursor.parse("1-2-zz")).hasMessageContaining("cursor=1-2-zz");
+    }
+
+    private static ChangeRings createRings() {
+        var clusterVersion = ClusterVersion.createLatest();
+        return new ChangeRings(new ChangeRing(4 << 10, clusterVersion), new ChangeRing(4 << 10, clusterVersion));
+    }
+
+    /** Returns a feed whose change with sequence n has the timestamp {@code baseTimestamp + n}. */
+    private static ChangeFeed createFeed(ChangeRings rings, long baseTimestamp, int changeCount) {
+        var feed = new ChangeFeed(rings, null, null);
+        for (int sequence = 1; sequence <= changeCount; sequence++) {
+            var version = new Version(baseTimestamp + sequence, Site.EAST);
+            feed.recordChange(
+                    KEY,
+                    Change.Kind.PUT,
+                    new DocumentMetadata(version, VersionVector.EMPTY, false, sequence, sequence, Attributes.EMPTY));
+        }
+        return feed;
+    }
+
+    private static ChangeFeed importFeed(ChangeRings rings, ChangeFeed exporter, long lastSequence) {
+        var feed = new ChangeFeed(rings, null, null);
+        exporter.exportChanges().forEach(feed::importChanges);
+        feed.resetSequences(lastSequence, 0);
+        return feed;
     }
 }

@@ -21,6 +21,7 @@ import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEngine;
 import io.twinsite.storage.segment.SegmentDisk;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -73,6 +75,39 @@ class ChangeRingFileTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void returnsNoWrongChangeAfterSnapshots(Fault fault) throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            var node = new Node(seed);
+            node.faultyFileName = seed % 4 < 2 ? FILE_NAME : "0.imported";
+            for (int round = 0; round < 20; round++) {
+                node.writeChanges();
+                node.reimportChanges(node.random.nextInt(PARTITION_COUNT));
+                node.assertCorrectFeeds();
+                node.writeChanges();
+                node.restartWithFault(fault);
+                node.assertCorrectFeeds();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "retained changes of partition 1")
+    void retainsChangesAfterChangeOfShardCount() {
+        var node = new Node(0);
+        while (node.histories.get(1).isEmpty()) {
+            node.writeChanges();
+        }
+
+        node.options = node.options.withShardCount(2);
+        node.restart(node.disk);
+
+        assertThat(node.feeds.get(1).exportChanges())
+                .as("retained changes of partition 1")
+                .isNotEmpty();
+    }
+
     private static final class Node {
         final SplittableRandom random;
         final boolean areRecordsAligned;
@@ -84,6 +119,7 @@ class ChangeRingFileTest {
         EngineOptions options = EngineOptions.createDefault(PARTITION_COUNT, 1);
         MemoryEngine engine = new MemoryEngine(options);
         MemoryDisk disk = new MemoryDisk();
+        String faultyFileName = FILE_NAME;
         long timestamp;
 
         Node(int seed) {
@@ -96,13 +132,15 @@ class ChangeRingFileTest {
             switch (fault) {
                 case FLIPPED_BIT -> disk.flipRandomBit(random);
                 case UNREADABLE_SECTOR -> disk.failRandomSector(random);
-                case TRUNCATED_FILE -> disk.openSegmentFile(FILE_NAME).truncateTo(random.nextInt(RING_BYTES));
+                case TRUNCATED_FILE -> disk.openSegmentFile(faultyFileName).truncateTo(random.nextInt(RING_BYTES));
                 case STALE_FILE -> {
                     diskCopies.add(disk);
                     disk = diskCopies.get(random.nextInt(diskCopies.size())).copyDisk();
                 }
                 case FULL_DISK -> {
-                    disk.deleteFile(FILE_NAME);
+                    if (disk.listFiles().contains(faultyFileName)) {
+                        disk.deleteFile(faultyFileName);
+                    }
                     restart(disk);
                     disk.setCapacityBytes(random.nextInt(RING_BYTES));
                     writeChanges();
@@ -122,13 +160,11 @@ class ChangeRingFileTest {
 
         void restart(SegmentDisk ringDisk) {
             engine = engine.copyDurableState(options);
-            List<ChangeRing> rings = IntStream.range(0, options.shardCount())
+            List<ChangeRings> rings = IntStream.range(0, options.shardCount())
                     .mapToObj(shardIndex -> {
-                        var ring = new ChangeRing(RING_BYTES, CLUSTER_VERSION);
                         var shard = (BufferedShard) engine.getShard(shardIndex);
                         shard.setRingDisk(ringDisk);
-                        shard.attachRing(ring);
-                        return ring;
+                        return ChangeRings.open(shard, RING_BYTES, CLUSTER_VERSION);
                     })
                     .toList();
             feeds.clear();
@@ -157,6 +193,18 @@ class ChangeRingFileTest {
             for (int tick = 0; tick <= PARTITION_COUNT; tick++) {
                 engine.flushShards();
             }
+        }
+
+        /** Replaces the feed of {@code partition} with its own snapshot. */
+        void reimportChanges(int partition) {
+            ChangeFeed feed = feeds.get(partition);
+            int sequence = histories.get(partition).size();
+            var header = new ByteWriter();
+            feed.writeRingReference(header);
+            feed.exportChanges().forEach(feed::importChanges);
+            feed.resetSequences(sequence, 0);
+            feed.readRingReference(new ByteReader(header.toByteArray()));
+            engine.getPartition(partition).markApplied(sequence);
         }
 
         // The engine has no documents, so the scan that replaces lost records returns no change.
@@ -201,9 +249,9 @@ class ChangeRingFileTest {
                     });
         }
 
-        private static ChangeFeed openFeed(ChangeRing ring, PartitionStorage storage) {
+        private static ChangeFeed openFeed(ChangeRings rings, PartitionStorage storage) {
             var documents = storage.getDocuments();
-            var feed = new ChangeFeed(ring, documents, new LostDocuments(documents, CLUSTER_VERSION));
+            var feed = new ChangeFeed(rings, documents, new LostDocuments(documents, CLUSTER_VERSION));
             feed.resetSequences(storage.getAppliedIndex(), 0);
             feed.readRingReference(new ByteReader(storage.getHeader()));
             storage.setHeaderEncoder(() -> {

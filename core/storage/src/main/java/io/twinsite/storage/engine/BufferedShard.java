@@ -47,10 +47,10 @@ public final class BufferedShard implements ShardStorage {
     private final List<BufferedPartition> partitions = new ArrayList<>();
     private final UnflushedBytes unflushedBytes = new UnflushedBytes();
     private final List<Runnable> nextFlushCallbacks = new ArrayList<>();
+    private final List<RingFile> ringFiles = new ArrayList<>();
 
     private final SortedMap<Integer, String> damageByPartition = new TreeMap<>();
     private @Nullable SegmentDisk ringDisk;
-    private @Nullable RingFile ringFile;
     private @Nullable Flush runningFlush;
     private boolean isDirty;
     private boolean isFlushRequested;
@@ -114,9 +114,9 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
-    public void attachRing(RingContent ring) {
+    public void attachRing(String fileExtension, RingContent ring) {
         if (ringDisk != null) {
-            ringFile = new RingFile(ringDisk, shardIndex + ".changes", ring);
+            ringFiles.add(new RingFile(ringDisk, shardIndex + "." + fileExtension, ring));
         }
     }
 
@@ -289,9 +289,7 @@ public final class BufferedShard implements ShardStorage {
         flush.frozenPartitionCount = endIndex;
         if (endIndex == partitions.size()) {
             backend.freezeChanges(flush.changes, () -> flush.isUrgent);
-            if (ringFile != null) {
-                ringFile.freezeChanges(flush.changes);
-            }
+            ringFiles.forEach(ringFile -> ringFile.freezeChanges(flush.changes));
             flush.commit = CompletableFuture.runAsync(() -> commitChanges(flush.changes), flushExecutor);
         }
     }
