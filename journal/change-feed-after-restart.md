@@ -10,10 +10,10 @@
 
 **Cost.** About 50 bytes per write, one more sync per flush, and 17 MiB of disk per shard.
 
-**Rebuilt and moved replicas** had the same symptom, because a snapshot did not carry the ring. From cluster version 3 it starts with the partition's retained changes, in blocks of 32 KiB. The importer appends them to its shard's ring, where they displace the oldest changes as a log replay would, and stores its own reference in the header. An export copies up to 16 MiB into the heap until those blocks are sent.
+**Rebuilt and moved replicas** had the same symptom, because a snapshot did not carry the ring. From cluster version 3 it starts with the partition's retained changes, in blocks of 32 KiB. The importer appended them to its shard's ring, and stored its own reference in the header. An export copies up to 16 MiB into the heap until those blocks are sent.
 
-**A regression, kept.** An independent test moved a partition that filled its ring. Its old changes displaced the newest ones of the receiver's other partitions, whose recent cursors were then answered with `coalesced` lines. A ring evicts in the order of its appends, so only a merge by time could avoid that. Without the fix, every moved partition has that symptom. `keepsNewerChangesOfOtherPartitionsDuringImport` is expected to fail.
+That caused [a regression](snapshot-displaced-changes.md), so imported changes now have their own ring.
 
-**Limit.** A node whose `shard_count` changed starts without the changes of the partitions that moved to another shard.
+**Limit.** A node whose `shard_count` changed starts without the changes of the partitions that moved to another shard. `ChangeRingFileTest.retainsChangesAfterChangeOfShardCount` is expected to fail. No fix was attempted: each shard would have to copy from the other shards' files before their owners overwrite them.
 
 **Tests.** `ChangeFeedTest.retainsRecentChangesAcrossRestart`, `ChangeRingRestartTest`. For snapshots, `ChangeFeedTest.retainsRecentChangesAtReplicaFromSnapshot` and `retainsImportedChangesAndVersionsAcrossRestart`.

@@ -10,4 +10,4 @@
 
 **Cost.** A program that negotiates that feature and compares the status with `0x84` must accept both.
 
-**Test.** `KvRoutingTest.reportsLostDocumentToSdksWithStatusOfErrorMap`.
+**Tests.** `KvRoutingTest.reportsLostDocumentToSdksWithStatusOfErrorMap`, and `JavaSdkLostDocumentIT` with the SDK itself.
