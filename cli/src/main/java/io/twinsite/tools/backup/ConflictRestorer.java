@@ -13,7 +13,6 @@ import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.api.ConflictQueries;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +30,7 @@ public final class ConflictRestorer {
     private final ApiClient client;
     private final Set<RecordId> missingIds = new HashSet<>();
 
-    /** The missing records that precede a purged range. They may have been put back, with a time in that range. */
+    /** The missing records that a purge may or may not have removed. */
     private final Set<RecordId> uncertainIds = new HashSet<>();
 
     private final ByteWriter batch = new ByteWriter();
@@ -75,13 +74,7 @@ public final class ConflictRestorer {
             missingIds.clear();
             return false;
         }
-        // A site that has lost its disks has forgotten its purges too.
-        var purgedRanges = new HashSet<>(summary.purgedRanges());
-        sources.forEach(source -> purgedRanges.addAll(source.conflicts().purgedRanges()));
-        if (!missingIds.isEmpty() && !purgedRanges.isEmpty()) {
-            readRecords(conflict -> compareWithPurges(conflict, purgedRanges));
-            uncertainIds.retainAll(missingIds);
-        }
+        compareWithPurges(summary.purgedRanges());
         return true;
     }
 
@@ -147,16 +140,29 @@ public final class ConflictRestorer {
         });
     }
 
-    private void compareWithPurges(ConflictJson conflict, Set<ConflictExportLine.PurgedRange> ranges) {
-        Instant detectedAt = Instant.parse(conflict.detectedAt());
-        for (ConflictExportLine.PurgedRange range : ranges) {
-            if (range.site().equals(conflict.lostAt()) && detectedAt.isBefore(Instant.parse(range.until()))) {
-                if (detectedAt.isBefore(Instant.parse(range.since()))) {
-                    uncertainIds.add(RecordId.fromConflict(conflict));
-                } else {
-                    missingIds.remove(RecordId.fromConflict(conflict));
+    // A site that has lost its disks has forgotten its purges too, so the backups' ranges count as well.
+    private void compareWithPurges(List<ConflictExportLine.PurgedRange> currentRanges) throws IOException {
+        if (missingIds.isEmpty()) {
+            return;
+        }
+        var purges = new PurgeHistory();
+        purges.addRanges(currentRanges);
+        var unclassifiedIds = new HashSet<>(missingIds);
+        for (Manifest.Contents source : sources) {
+            List<ConflictExportLine.PurgedRange> ownRanges = source.conflicts().purgedRanges();
+            readFile(source.conflictFile(), conflict -> {
+                for (boolean hasBody : List.of(false, true)) {
+                    var id = RecordId.fromConflict(conflict, hasBody);
+                    if (unclassifiedIds.remove(id)) {
+                        switch (purges.classifyRecord(conflict, ownRanges)) {
+                            case NOT_PURGED -> {}
+                            case UNCERTAIN -> uncertainIds.add(id);
+                            case PURGED -> missingIds.remove(id);
+                        }
+                    }
                 }
-            }
+            });
+            purges.addRanges(ownRanges);
         }
     }
 }

@@ -5,12 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictJson;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
@@ -18,7 +15,7 @@ import java.util.stream.LongStream;
 /** Finds the earlier backups from which a restore takes conflict records that no later backup holds. Single-use. */
 final class ConflictSourceFinder {
     private final BackupDirectory directory;
-    private final Set<ConflictExportLine.PurgedRange> purgedRanges = new HashSet<>();
+    private final PurgeHistory purges = new PurgeHistory();
 
     /** The sorted record hashes of each file read so far. A log can have more records than fit the heap as objects. */
     private final List<long[]> hashesByFile = new ArrayList<>();
@@ -59,7 +56,6 @@ final class ConflictSourceFinder {
 
     /** Returns whether {@code file} holds a record, or a loser's body, that is neither purged nor in a file read before. */
     private boolean addRecords(BackupFile file, ConflictExportLine.Summary summary) throws IOException {
-        purgedRanges.addAll(summary.purgedRanges());
         var hashes = LongStream.builder();
         var hasNewRecord = new AtomicBoolean();
         directory.readConflicts(file, conflict -> {
@@ -70,19 +66,13 @@ final class ConflictSourceFinder {
                 hashes.add(hashRecord(conflict, /* hasBody= */ false));
             }
             if (hashesByFile.stream().allMatch(known -> Arrays.binarySearch(known, hash) < 0)
-                    && !precedesPurge(conflict)) {
+                    && purges.classifyRecord(conflict, summary.purgedRanges()) == PurgeHistory.RecordState.NOT_PURGED) {
                 hasNewRecord.set(true);
             }
         });
+        purges.addRanges(summary.purgedRanges());
         hashesByFile.add(hashes.build().sorted().toArray());
         return hasNewRecord.get();
-    }
-
-    private boolean precedesPurge(ConflictJson conflict) {
-        Instant detectedAt = Instant.parse(conflict.detectedAt());
-        return purgedRanges.stream()
-                .anyMatch(range ->
-                        range.site().equals(conflict.lostAt()) && detectedAt.isBefore(Instant.parse(range.until())));
     }
 
     private static long hashRecord(ConflictJson conflict, boolean hasBody) {

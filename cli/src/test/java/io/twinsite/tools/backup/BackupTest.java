@@ -235,6 +235,11 @@ class BackupTest {
 
         var purge = new ConflictExportLine.PurgedRange("east", "2026-01-01T00:00:00Z", "2026-01-03T00:00:00Z", 2);
         assertThat(backUpConflicts(List.of(purge))).as("after a purge").isEmpty();
+
+        assertThat(backUpConflicts(List.of(purge), "survivor")).isEmpty();
+        assertThat(backUpConflicts(List.of()))
+                .as("after the loss of a purge's survivor")
+                .containsExactly(8);
     }
 
     /** Creates a full backup whose log declares a loss, and returns the backups that it requires. */
