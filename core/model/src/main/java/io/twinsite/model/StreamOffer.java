@@ -1,5 +1,7 @@
 package io.twinsite.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The source's half of the stream handshake (rule 10).
  *
@@ -9,27 +11,41 @@ package io.twinsite.model;
  * @param startSequence the highest checkpoint that a target may keep when it adopts {@code streamId}. The initial
  *     stream is never adopted, and has 0 or {@link #REVERSE_SEQUENCE_REQUEST} here
  * @param trimmedSequence the highest sequence that the source no longer holds
+ * @param predecessor set from cluster version 3, until the source has logged {@code branchId}
  */
 public record StreamOffer(
-        long streamId, long verifiedStreamId, long branchId, long startSequence, long trimmedSequence) {
+        long streamId,
+        long verifiedStreamId,
+        long branchId,
+        long startSequence,
+        long trimmedSequence,
+        @Nullable Predecessor predecessor) {
     /** The ID of a stream that was never replaced. */
     public static final long INITIAL_STREAM_ID = 0;
 
     /** Asks for {@link StreamPosition#reverseSequence}. Releases before 0.2.0 neither send nor notice it. */
     public static final long REVERSE_SEQUENCE_REQUEST = 1;
 
+    /** The branch that the source logged last, and the last sequence of that branch in the source's history. */
+    public record Predecessor(long branchId, long lastSequence) {}
+
+    public StreamOffer(long streamId, long verifiedStreamId, long branchId, long startSequence, long trimmedSequence) {
+        this(streamId, verifiedStreamId, branchId, startSequence, trimmedSequence, null);
+    }
+
     /** Returns the high half of a stream or branch ID, which rises with each replacement. */
     public static long getGeneration(long id) {
         return id >>> Integer.SIZE;
     }
 
-    public static StreamOffer readFrom(ByteReader reader) {
+    public static StreamOffer readFrom(ByteReader reader, boolean hasPredecessor) {
         return new StreamOffer(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readVarLong());
+                reader.readVarLong(),
+                hasPredecessor ? new Predecessor(reader.readVarLong(), reader.readVarLong()) : null);
     }
 
     public boolean requestsReverseSequence() {
@@ -42,5 +58,9 @@ public record StreamOffer(
         writer.writeVarLong(branchId);
         writer.writeVarLong(startSequence);
         writer.writeVarLong(trimmedSequence);
+        if (predecessor != null) {
+            writer.writeVarLong(predecessor.branchId());
+            writer.writeVarLong(predecessor.lastSequence());
+        }
     }
 }

@@ -12,7 +12,8 @@ import io.twinsite.model.StreamPosition;
 public record StreamProgress(StreamPosition inbound, StreamOffer outbound) {
     public static StreamProgress readFrom(ByteReader reader) {
         return new StreamProgress(
-                StreamPosition.readFrom(reader, /* hasReverseSequence= */ false), StreamOffer.readFrom(reader));
+                StreamPosition.readFrom(reader, /* hasReverseSequence= */ false),
+                StreamOffer.readFrom(reader, /* hasPredecessor= */ false));
     }
 
     public void writeTo(ByteWriter writer) {

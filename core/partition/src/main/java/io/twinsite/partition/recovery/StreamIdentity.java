@@ -91,6 +91,9 @@ public final class StreamIdentity {
     public StreamOffer getOffer() {
         boolean needsReverseSequence =
                 getStreamId() == StreamOffer.INITIAL_STREAM_ID && FirstHandshake.isAwaited(state);
+        long loggedBranchId = state.getValue(HeaderField.BRANCH_ID);
+        boolean hasPredecessor = loggedBranchId != branchId
+                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
         return new StreamOffer(
                 getStreamId(),
                 state.getValue(HeaderField.VERIFIED_STREAM_ID),
@@ -98,7 +101,8 @@ public final class StreamIdentity {
                 needsReverseSequence
                         ? StreamOffer.REVERSE_SEQUENCE_REQUEST
                         : state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
-                state.getValue(HeaderField.TRIMMED_SEQUENCE));
+                state.getValue(HeaderField.TRIMMED_SEQUENCE),
+                hasPredecessor ? new StreamOffer.Predecessor(loggedBranchId, getLoggedBranchEnd()) : null);
     }
 
     /** Returns whether {@code position}, or a forced recovery of the Raft group, shows that this side went backward. */

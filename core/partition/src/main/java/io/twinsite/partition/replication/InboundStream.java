@@ -17,6 +17,7 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.InboundBranches;
 import io.twinsite.partition.recovery.MergeCoordinator;
 import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.recovery.ReplacedStreams;
@@ -28,6 +29,7 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.NotResidentException;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * and one at or below the checkpoint is ignored. Calls with no client request or flush between them share one entry.
  */
 public final class InboundStream {
+    private static final long LOAD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private final LeaderState state;
     private final DocumentWriter documents;
     private final DamageGuard damageGuard;
@@ -48,8 +52,10 @@ public final class InboundStream {
     private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
     private final ReplacedStreams replacedStreams;
+    private final InboundBranches inboundBranches;
     private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
+    private long offerCount;
 
     /**
      * The answer to a metadata read.
@@ -81,26 +87,43 @@ public final class InboundStream {
         this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
         this.replacedStreams = new ReplacedStreams(state);
+        this.inboundBranches = new InboundBranches(state);
         this.merge = new MergeState(state);
     }
 
     /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
     public void openStream(StreamOffer offer, Consumer<StreamPosition> callback) {
+        long offerNumber = ++offerCount;
         state.getLog().requestReadIndex(isConfirmed -> {
-            if (isConfirmed && !state.isClosed()) {
-                acceptOffer(offer);
-                staleReadGuard.onInboundHandshake();
-                var position = new StreamPosition(
-                        state.getValue(HeaderField.INBOUND_STREAM_ID),
-                        state.getValue(HeaderField.INBOUND_BRANCH_ID),
-                        getAcceptedSequence(),
-                        dictionaries.listIds(),
-                        offer.requestsReverseSequence()
-                                ? state.getValue(HeaderField.LAST_SEQUENCE)
-                                : StreamPosition.NOT_REPORTED);
-                state.addCommitListener(() -> callback.accept(position));
+            if (!isConfirmed || state.isClosed()) {
+                return;
             }
+            Long sharedSequence = inboundBranches.tryFindSharedSequence(offer);
+            if (sharedSequence != null) {
+                answerOffer(offer, sharedSequence, callback);
+                return;
+            }
+            state.startTimer(LOAD_POLL_INTERVAL_NANOS, () -> {
+                // A later offer has replaced this one's session.
+                if (offerNumber == offerCount) {
+                    openStream(offer, callback);
+                }
+            });
         });
+    }
+
+    private void answerOffer(StreamOffer offer, long sharedSequence, Consumer<StreamPosition> callback) {
+        acceptOffer(offer, sharedSequence);
+        staleReadGuard.onInboundHandshake();
+        var position = new StreamPosition(
+                state.getValue(HeaderField.INBOUND_STREAM_ID),
+                state.getValue(HeaderField.INBOUND_BRANCH_ID),
+                getAcceptedSequence(),
+                dictionaries.listIds(),
+                offer.requestsReverseSequence()
+                        ? state.getValue(HeaderField.LAST_SEQUENCE)
+                        : StreamPosition.NOT_REPORTED);
+        state.addCommitListener(() -> callback.accept(position));
     }
 
     /** Stores the branch on which the source of the open stream continues. */
@@ -283,7 +306,7 @@ public final class InboundStream {
                 || mutation.content().body().length > DocumentTable.MAX_INHERITING_BODY_BYTES;
     }
 
-    private void acceptOffer(StreamOffer offer) {
+    private void acceptOffer(StreamOffer offer, long sharedSequence) {
         long knownStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
         if (offer.streamId() < knownStreamId) {
             return;
@@ -298,9 +321,10 @@ public final class InboundStream {
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
             // If the checkpoint comes from a stream that the source has forgotten, any retained entry may be new.
             boolean isSharedHistory = state.getValue(HeaderField.RECEIVED_STREAM_ID) <= offer.verifiedStreamId();
-            long sharedSequence = isSharedHistory ? offer.startSequence() : offer.trimmedSequence();
-            state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), sharedSequence));
+            long maxCheckpoint = isSharedHistory ? sharedSequence : offer.trimmedSequence();
+            state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), maxCheckpoint));
         }
+        inboundBranches.recordBranch(offer);
         // The source trims only what this side has acknowledged, so a gap means that this side went backward,
         // unless it acknowledged those mutations under a stream ID that has been replaced since.
         if (getAcceptedSequence() < offer.trimmedSequence()) {

@@ -22,7 +22,7 @@ public enum Table {
     DICTIONARIES(6),
     /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
     MERGE_VERSIONS(14),
-    /** ID of each replaced inbound stream to its final checkpoint; from cluster version 3, also the lineage. */
+    /** ID of each replaced inbound stream to its final checkpoint; from cluster version 3, also the lineage and the inbound branches. */
     REPLACED_STREAMS(13),
     /** Inbound sequence to the elided write whose body the other site must keep. */
     MISSING_BODIES(8),

@@ -52,7 +52,11 @@ public final class PayloadDecoder {
             case WireFormat.SINGLE_MUTATION_BATCH -> readBatch(partition, 1);
             case WireFormat.BATCH -> readBatch(partition, messages.readCount() + 1);
             case WireFormat.ACKNOWLEDGEMENT -> readAcknowledgement(partition);
-            case WireFormat.OPEN -> new Message.Open(partition, messages.readLong(), StreamOffer.readFrom(messages));
+            case WireFormat.OPEN, WireFormat.OPEN_WITH_PREDECESSOR ->
+                new Message.Open(
+                        partition,
+                        messages.readLong(),
+                        StreamOffer.readFrom(messages, type == WireFormat.OPEN_WITH_PREDECESSOR));
             case WireFormat.OPENED_WITH_REVERSE_SEQUENCE ->
                 new Message.Opened(partition, messages.readLong(), StreamPosition.readFrom(messages, true));
             case WireFormat.OPENED ->

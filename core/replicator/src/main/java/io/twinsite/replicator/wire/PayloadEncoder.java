@@ -45,7 +45,9 @@ public final class PayloadEncoder {
                 messages.writeVarLong(checkpoint - releasedSequence);
             }
             case Message.Open open -> {
-                writeType(WireFormat.OPEN, open.partition());
+                writeType(
+                        open.offer().predecessor() == null ? WireFormat.OPEN : WireFormat.OPEN_WITH_PREDECESSOR,
+                        open.partition());
                 messages.writeLong(open.nonce());
                 open.offer().writeTo(messages);
             }

@@ -82,6 +82,7 @@ class PayloadCodecTest {
         var ping = new Message.Ping(random.nextInt(), 5, 20_000);
         return List.of(
                 new Message.Open(1023, random.nextLong(), new StreamOffer(1, 2, 3, 4, 5)),
+                new Message.Open(0, 1, new StreamOffer(1, 2, 3, 4, 5, new StreamOffer.Predecessor(6, 7))),
                 new Message.Opened(4, random.nextLong(), new StreamPosition(5, 6, random.nextInt())),
                 new Message.Batch(random.nextInt(1024), createMutations()),
                 new Message.Bodies(2, 200, createMutations()),
