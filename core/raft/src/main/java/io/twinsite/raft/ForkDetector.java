@@ -128,6 +128,7 @@ final class ForkDetector {
     private boolean continuesEndedTerm(LogPosition previous, LogPosition next) {
         // The leaders of earlier releases skip to any term.
         return replica.shard.host.isVersion3Active()
+                && RecoveryEpochs.mayFollowRestart(next.term())
                 && next.index() == previous.index() + 1
                 && RecoveryEpochs.endsPreviousTerm(previous.term(), next.term())
                 && next.index() > log.getBaseIndex()

@@ -55,6 +55,16 @@ public final class RecoveryEpochs {
      * wall time, even if an earlier election ran on a clock that was ahead. Only the detection of forks relies on that.
      */
     static long createTermAfterRestart(long currentTerm, long wallSeconds) {
+        long term = alignTermWithWallTime(currentTerm, wallSeconds);
+        return mayFollowRestart(term) ? term : term + WALL_OFFSET_SECONDS;
+    }
+
+    /** Returns false only if no {@link #createTermAfterRestart} has led to {@code term}, as in the releases before 0.3.0. */
+    static boolean mayFollowRestart(long term) {
+        return getElectionCount(term) >= WALL_OFFSET_SECONDS;
+    }
+
+    private static long alignTermWithWallTime(long currentTerm, long wallSeconds) {
         long minTerm = currentTerm + MIN_RESTART_STEP;
         long minCount = getElectionCount(minTerm);
         long wallCount = computeWallElectionCount(wallSeconds);

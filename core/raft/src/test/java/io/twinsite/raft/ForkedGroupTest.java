@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.SimulatedNode.Disk;
 import io.twinsite.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -262,6 +263,47 @@ class ForkedGroupTest {
 
         commitAndFlush(1);
         assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
+    @Test
+    void salvagesNoUncommittedEntriesBeforeTermSkipOfEarlierRelease() {
+        assertNoSalvageBeforeTermSkipOfEarlierRelease();
+    }
+
+    /** The restart stands for a rolling upgrade, whose first upgraded leader takes a term from the wall time. */
+    @Test
+    @ExpectedFailure(messagePattern = "salvages of uncommitted entries")
+    void salvagesNoUncommittedEntriesBeforeTermSkipOfEarlierReleaseDuringUpgrade() {
+        restartRepeatedly(1);
+
+        assertNoSalvageBeforeTermSkipOfEarlierRelease();
+    }
+
+    private void assertNoSalvageBeforeTermSkipOfEarlierRelease() {
+        commitAndFlush(1);
+        cluster.loop.advanceTime(1_000);
+        List<Disk> disks = new ArrayList<>(copyInitialDisks());
+        SimulatedNode leader = cluster.getNode(cluster.findLeaderId(GROUP));
+        long term = cluster.getStatus(leader.nodeId, GROUP).term();
+        // Each failed campaign of an earlier release skips a term, whatever the logs hold.
+        var firstEntry = new LogEntry(term + 2 + term % 2, LogEntry.BARRIER, Replica.NO_PAYLOAD);
+        for (Disk disk : disks) {
+            disk.logStore().appendEntry(GROUP, disk.logStore().getLastIndex(GROUP) + 1, firstEntry);
+            disk.logStore().markDurable(disk.logStore().submitBatch());
+        }
+        cluster.network.isolateNode(leader.nodeId);
+        assertThat(cluster.tryProposeValue(GROUP)).isPositive();
+        cluster.loop.advanceTime(DOWNTIME_MILLIS);
+        disks.set(initialNodes.indexOf(leader), leader.copyDisk());
+
+        restartNodes(initialNodes, disks);
+        cluster.invariants.clearHistory();
+        cluster.network.healLinks();
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started"))
+                .as("salvages of uncommitted entries")
+                .isZero();
     }
 
     private void restartBesideEmptyDisk(Disk disk) {

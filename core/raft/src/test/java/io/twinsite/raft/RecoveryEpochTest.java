@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryEpochTest {
     private static final int GROUP = 0;
@@ -69,6 +70,13 @@ class RecoveryEpochTest {
         }
 
         assertThat(term - initialTerm).isLessThan(70_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_767_225_600, 1_767_225_700, WALL_SECONDS})
+    void restartOnAnyClockIsDistinctFromElectionOfEarlierRelease(long wallSeconds) {
+        assertThat(RecoveryEpochs.mayFollowRestart(RecoveryEpochs.createTermAfterRestart(1, wallSeconds)))
+                .isTrue();
     }
 
     private static void assertLaterRestartHasHigherTerm(long copiedTerm) {
