@@ -421,6 +421,17 @@ class SalvageReinsertionTest {
     }
 
     @Test
+    void recordsReplacedLoserOfForkedDisk() {
+        assertLosersOfForkedDiskAreRecorded(/* hasThirdBranch= */ false);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)losers of the forked disk.*first")
+    void recordsReplacedLoserOfForkedDiskAfterSecondRestore() {
+        assertLosersOfForkedDiskAreRecorded(/* hasThirdBranch= */ true);
+    }
+
+    @Test
     void recordsNoReplacedWriteThatOtherSiteHasApplied() {
         reinsertAppliedUnacknowledgedWrites();
 
@@ -598,6 +609,43 @@ class SalvageReinsertionTest {
         assertThat(listConflicts())
                 .map(conflict -> decodeBody(conflict.loserContent()))
                 .containsExactly("unshipped");
+    }
+
+    private void assertLosersOfForkedDiskAreRecorded(boolean hasThirdBranch) {
+        putBody(EAST, keys.get(0), "initial");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        Runnable healLink = scenario.cutLink();
+        List<NodeDisks> oldDisks =
+                cluster.getNodes(EAST).stream().map(this::copyDisks).toList();
+        List.of("first", "second").forEach(body -> putBody(EAST, keys.get(0), body));
+        cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        NodeDisks forkedDisks = copyDisks(staleNode);
+        putBody(WEST, keys.get(0), "winner");
+        restoreEast(oldDisks);
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        if (hasThirdBranch) {
+            putBody(EAST, keys.get(1), "shipped");
+            cluster.getScheduler().runFor(Duration.ofSeconds(2));
+            restoreEast(oldDisks);
+            cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        }
+        putBody(EAST, keys.get(0), "later");
+        staleNode.replaceDisks(forkedDisks);
+
+        reinsertSalvagedItems(List.of(staleNode));
+
+        assertThat(listConflicts())
+                .map(conflict -> decodeBody(conflict.loserContent()))
+                .as("losers of the forked disk")
+                .containsExactlyInAnyOrder("first", "second");
+    }
+
+    private void restoreEast(List<NodeDisks> disks) {
+        List<SimulatedNode> nodes = cluster.getNodes(EAST);
+        var random = cluster.getScheduler().getRandom();
+        nodes.forEach(node -> node.replaceDisks(disks.get(nodes.indexOf(node)).copyDurableState(random)));
+        nodes.forEach(SimulatedNode::startProcess);
     }
 
     private void reinsertAppliedUnacknowledgedWrites() {
