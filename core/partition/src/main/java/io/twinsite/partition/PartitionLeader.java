@@ -147,7 +147,9 @@ final class PartitionLeader {
                 conflicts,
                 new SalvagedWriteResolver(state, documents, clock, conflicts));
         context.getBacklogBudget()
-                .addLeader(state.getCommitted().getPartition(), new BodyDiscarder(state)::discardReplacedBodies);
+                .addLeader(
+                        state.getCommitted().getPartition(),
+                        new BodyDiscarder(state, mergeCoordinator::readMutations)::discardReplacedBodies);
         schedulePurges();
     }
 

@@ -24,13 +24,16 @@ public final class BodyDiscarder {
 
     private final LeaderState state;
     private final MutationLog log;
+    private final MutationRanges.LogReader streamReader;
     private final BatchTask task;
     private final PendingLoads loads = new PendingLoads();
     private long scannedLogBytes;
     private long rescanGrowthBytes;
     private boolean isAwaitingCommit;
 
-    public BodyDiscarder(LeaderState state) {
+    /** {@code streamReader} returns the entries as they are sent, whose sizes bound a range. */
+    public BodyDiscarder(LeaderState state, MutationRanges.LogReader streamReader) {
+        this.streamReader = streamReader;
         this.state = state;
         this.log = state.getCommitted().getStorage().getMutationLog();
         this.task = new BatchTask(state, this::discardRange);
@@ -79,7 +82,7 @@ public final class BodyDiscarder {
 
     /** Stops early after some large bodies, because every replica reads those again when it applies their removal. */
     private RangeReader readRange(long firstSequence) {
-        var reader = new RangeReader(log::readMutations, firstSequence);
+        var reader = new RangeReader(streamReader, firstSequence);
         while (!reader.isComplete(log.getLastSequence()) && reader.getElidedBytes() < MutationRanges.MAX_BYTES) {
             reader.readPage(MutationRanges.PAGE_BYTES);
         }

@@ -11,6 +11,7 @@ import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ScanOrder;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Visits a partition's keys page by page. The position is replicated, so the next leader continues the scan. */
 final class DocumentScan {
@@ -20,16 +21,26 @@ final class DocumentScan {
     private final LeaderState state;
     private final PendingLoads loads = new PendingLoads();
 
+    /** The position after a page that {@link #visitUnconfirmedPage} has visited. */
+    private @Nullable Long unconfirmedPosition;
+
     DocumentScan(LeaderState state) {
         this.state = state;
     }
 
     void restart() {
+        unconfirmedPosition = null;
         state.setValue(HeaderField.MERGE_SCAN_POSITION, ScanOrder.START);
     }
 
     /** Passes the next page's keys, with their newest metadata, to {@code visitor}; returns whether more follow. */
     boolean visitPage(WorkQueue queue, BiConsumer<Key, DocumentMetadata> visitor) {
+        visitUnconfirmedPage(queue, visitor);
+        return confirmPage();
+    }
+
+    /** As {@link #visitPage}, but the next leader repeats the page until {@link #confirmPage}. */
+    void visitUnconfirmedPage(WorkQueue queue, BiConsumer<Key, DocumentMetadata> visitor) {
         long position = state.getValue(HeaderField.MERGE_SCAN_POSITION);
         var documents = state.getCommitted().getStorage().getDocuments();
         ScanPage page = loads.tryRead(
@@ -41,7 +52,7 @@ final class DocumentScan {
                                 /* awaitsPossibleCopy= */ true,
                                 count -> documents.scanDocuments(position, count, PAGE_BYTES)));
         if (page == null) {
-            return true;
+            return;
         }
         queue.consumeScanBudget();
         for (Document document : page.documents()) {
@@ -54,8 +65,21 @@ final class DocumentScan {
                 visitKey(lost.key(), visitor);
             }
         }
-        boolean hasMore = page.nextPosition() != ScanOrder.END;
-        state.setValue(HeaderField.MERGE_SCAN_POSITION, hasMore ? page.nextPosition() : ScanOrder.START);
+        unconfirmedPosition = page.nextPosition();
+    }
+
+    boolean hasUnconfirmedPage() {
+        return unconfirmedPosition != null;
+    }
+
+    /** Advances the replicated position past the unconfirmed page, if there is one; returns whether more pages follow. */
+    boolean confirmPage() {
+        if (unconfirmedPosition == null) {
+            return true;
+        }
+        boolean hasMore = unconfirmedPosition != ScanOrder.END;
+        state.setValue(HeaderField.MERGE_SCAN_POSITION, hasMore ? unconfirmedPosition : ScanOrder.START);
+        unconfirmedPosition = null;
         return hasMore;
     }
 

@@ -39,6 +39,9 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long a
 
     private static final Key ENTRY_KEY = Key.of("merge");
 
+    /** Is never current, because no stream ID is negative. */
+    private static final MergeControl IGNORED = new MergeControl(REQUEST, -1, -1, 0);
+
     static MergeControl decode(Mutation entry) {
         var reader = new ByteReader(entry.content().body());
         return new MergeControl(reader.readByte(), reader.readLong(), reader.readLong(), reader.readLong());
@@ -60,13 +63,15 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long a
                 state.getValue(HeaderField.OUTBOUND_STREAM_ID),
                 state.getValue(HeaderField.INBOUND_STREAM_ID),
                 argument);
-        state.appendMutation(
-                Mutation.Kind.MERGE_CONTROL, ENTRY_KEY, Version.NONE, VersionVector.EMPTY, control.encodeContent());
+        control.appendTo(state);
     }
 
-    /** Returns an entry that is never current, because no stream ID is negative. */
+    static void appendIgnoredEntry(LeaderState state) {
+        IGNORED.appendTo(state);
+    }
+
     static Mutation createIgnoredEntry(long sequence, long createdMillis) {
-        Content content = new MergeControl(REQUEST, -1, -1, 0).encodeContent();
+        Content content = IGNORED.encodeContent();
         return new Mutation(
                 sequence,
                 Mutation.Kind.MERGE_CONTROL,
@@ -75,6 +80,11 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long a
                 VersionVector.EMPTY,
                 content,
                 createdMillis);
+    }
+
+    private void appendTo(LeaderState state) {
+        state.appendMutation(
+                Mutation.Kind.MERGE_CONTROL, ENTRY_KEY, Version.NONE, VersionVector.EMPTY, encodeContent());
     }
 
     private Content encodeContent() {

@@ -18,6 +18,7 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.MergeStep;
 import io.twinsite.partition.state.PeerStreamState;
 import io.twinsite.scheduler.WorkQueue;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -40,6 +41,7 @@ public final class MergeCoordinator {
     private final LockManager locks;
     private final Runnable peerStreamListener;
     private final DocumentScan scan;
+    private final UnloggedDocuments unloggedDocuments;
     private final ScanAdmission scanAdmission;
     private final DisplacedVersions displacedVersions;
     private final ClockHistory clockHistory;
@@ -62,7 +64,8 @@ public final class MergeCoordinator {
         this.locks = locks;
         this.peerStreamListener = peerStreamListener;
         this.scan = new DocumentScan(state);
-        this.scanAdmission = new ScanAdmission(state);
+        this.unloggedDocuments = new UnloggedDocuments(state);
+        this.scanAdmission = new ScanAdmission(state, unloggedDocuments::clearPage);
         this.displacedVersions = new DisplacedVersions(state, merge);
         this.clockHistory = new ClockHistory(state);
         this.task = new BatchTask(state, this::runBatch);
@@ -120,6 +123,11 @@ public final class MergeCoordinator {
         abandonRebuild();
         resetSteps();
         scheduleRequest();
+    }
+
+    /** Reads the outbound mutations, with the scan's documents that the mutation log omits. */
+    public List<Mutation> readMutations(long fromSequence, int maxBytes) {
+        return unloggedDocuments.readMutations(fromSequence, maxBytes);
     }
 
     public void handleControl(Mutation entry) {
@@ -282,26 +290,49 @@ public final class MergeCoordinator {
     }
 
     private boolean sendPage(WorkQueue queue) {
-        if (state.getCommitted().getStorage().getMutationLog().getSizeBytes() >= MAX_LOG_BYTES
-                || (!merge.isRebuilding() && !scanAdmission.canSendPage())) {
+        if (mustPauseScan()) {
             state.logValue(HeaderField.TRIMMED_SEQUENCE);
             schedulePoll();
             return false;
         }
-        if (merge.isRebuilding() || !scan.visitPage(queue, this::sendDocument)) {
+        if (merge.isRebuilding() || !advanceScan(queue)) {
             MergeControl.appendStep(state, MergeControl.END);
             merge.setSendStep(MergeStep.SENT);
         }
         return true;
     }
 
-    private void sendDocument(Key key, DocumentMetadata metadata) {
+    private boolean mustPauseScan() {
+        if (scan.hasUnconfirmedPage()) {
+            return scanAdmission.isAwaitingTrim();
+        }
+        return state.getCommitted().getStorage().getMutationLog().getSizeBytes() >= MAX_LOG_BYTES
+                || (!merge.isRebuilding() && !scanAdmission.canSendPage());
+    }
+
+    /** Returns whether the scan continues. Only the trim shows that the other site has a page of unlogged documents. */
+    private boolean advanceScan(WorkQueue queue) {
+        if (scan.hasUnconfirmedPage()) {
+            return scan.confirmPage();
+        }
+        if (scanAdmission.hasSpaceForCopies()) {
+            return scan.visitPage(queue, (key, metadata) -> sendDocument(key, metadata, /* isLogged= */ true));
+        }
+        scan.visitUnconfirmedPage(queue, (key, metadata) -> sendDocument(key, metadata, /* isLogged= */ false));
+        return true;
+    }
+
+    private void sendDocument(Key key, DocumentMetadata metadata, boolean isLogged) {
         Content content = state.findContent(key);
         var liveKind = content == null ? Mutation.Kind.MERGE_LOST : Mutation.Kind.MERGE_DOCUMENT;
         var kind = metadata.deleted() ? Mutation.Kind.MERGE_TOMBSTONE : liveKind;
-        state.appendMutation(
-                kind, key, metadata.version(), metadata.vector(), content == null ? Content.EMPTY : content);
-        scanAdmission.chargeDocument(content == null ? 0 : content.getSizeBytes());
+        Content sentContent = content == null ? Content.EMPTY : content;
+        if (isLogged) {
+            state.appendMutation(kind, key, metadata.version(), metadata.vector(), sentContent);
+        } else {
+            unloggedDocuments.appendDocument(kind, key, metadata, sentContent);
+        }
+        scanAdmission.chargeDocument(content == null ? 0 : content.getSizeBytes(), isLogged);
     }
 
     /** Ends the merge, after a rebuild has removed what the other side did not send. Returns whether work remains. */

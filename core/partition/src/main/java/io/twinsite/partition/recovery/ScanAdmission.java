@@ -9,8 +9,8 @@ import io.twinsite.partition.state.HeaderField;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Charges one partition's merge scan to the budget of its shard: until the commit, which bounds memory, or on a full
- * disk until the trim, which also bounds the use of the reserve.
+ * Charges one partition's merge scan to the memory budget of its shard: until the commit, or for {@link UnloggedDocuments}
+ * until the trim.
  */
 final class ScanAdmission {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -20,10 +20,12 @@ final class ScanAdmission {
 
     private final LeaderState state;
     private final ShardContext context;
+    private final Runnable trimListener;
     private long untrimmedBytes;
     private long untrimmedSequence;
 
-    ScanAdmission(LeaderState state) {
+    ScanAdmission(LeaderState state, Runnable trimListener) {
+        this.trimListener = trimListener;
         this.state = state;
         this.context = state.getContext();
     }
@@ -36,12 +38,21 @@ final class ScanAdmission {
                 && getSpace() != MergeSpace.NONE;
     }
 
+    /** An uncommitted trim suffices, because it precedes every later entry, and no session resumes below it. */
+    boolean isAwaitingTrim() {
+        return state.getValue(HeaderField.TRIMMED_SEQUENCE) < untrimmedSequence;
+    }
+
+    boolean hasSpaceForCopies() {
+        return getSpace() == MergeSpace.AMPLE;
+    }
+
     /** Charges the mutation that was appended last. */
-    void chargeDocument(long contentBytes) {
+    void chargeDocument(long contentBytes, boolean isLogged) {
         long sizeBytes = LeaderState.REQUEST_OVERHEAD_BYTES + contentBytes;
         var budget = context.getMergeScanBytes();
         budget.acquire(sizeBytes);
-        if (getSpace() == MergeSpace.AMPLE) {
+        if (isLogged) {
             state.addCommitListener(CommitListener.ofEitherOutcome(() -> budget.release(sizeBytes)));
             return;
         }
@@ -61,15 +72,12 @@ final class ScanAdmission {
     }
 
     private void releaseIfTrimmed() {
-        if (state.isClosed()
-                || state.getCommitted().getHeader().getValue(HeaderField.TRIMMED_SEQUENCE) >= untrimmedSequence) {
-            context.getMergeScanBytes().release(untrimmedBytes);
-            untrimmedBytes = 0;
+        if (!state.isClosed() && isAwaitingTrim()) {
+            schedulePoll();
             return;
         }
-        if (!state.getLog().isTransferringLeadership()) {
-            state.logValue(HeaderField.TRIMMED_SEQUENCE);
-        }
-        schedulePoll();
+        context.getMergeScanBytes().release(untrimmedBytes);
+        untrimmedBytes = 0;
+        trimListener.run();
     }
 }

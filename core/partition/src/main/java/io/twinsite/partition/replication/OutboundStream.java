@@ -162,7 +162,7 @@ public final class OutboundStream {
 
     /** Returns consecutive mutations from {@code fromSequence}, ending with the one that reaches {@code maxBytes}. */
     public List<Mutation> readMutations(long fromSequence, int maxBytes) {
-        return dictionaries.makeDecodableAtTarget(mutationLog.readMutations(fromSequence, maxBytes), maxBytes);
+        return dictionaries.makeDecodableAtTarget(mergeCoordinator.readMutations(fromSequence, maxBytes), maxBytes);
     }
 
     /** See {@link PendingLoads#tryRead}. */

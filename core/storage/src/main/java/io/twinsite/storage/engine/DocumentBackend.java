@@ -18,6 +18,11 @@ public interface DocumentBackend {
         return false;
     }
 
+    /** See {@link io.twinsite.storage.FreeSpace#isScarce}. The WAL then grows only until a flush completes. */
+    default boolean isSpaceScarce() {
+        return false;
+    }
+
     /** Like {@link io.twinsite.storage.ShardStorage#estimateUnreportedDamageCount}, for all shards together. */
     default int estimateUnreportedDamageCount() {
         return 0;

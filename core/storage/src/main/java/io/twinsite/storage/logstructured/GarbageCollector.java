@@ -73,6 +73,11 @@ final class GarbageCollector {
     }
 
     /** May be called from any thread. */
+    boolean isSpaceScarce() {
+        return measurement.space().isScarce();
+    }
+
+    /** May be called from any thread. */
     ScrubProgress getScrubProgress() {
         return scrubber.getProgress();
     }

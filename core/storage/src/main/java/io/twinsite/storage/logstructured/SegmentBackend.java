@@ -64,6 +64,11 @@ final class SegmentBackend implements DocumentBackend {
     }
 
     @Override
+    public boolean isSpaceScarce() {
+        return shared.garbageCollector().isSpaceScarce();
+    }
+
+    @Override
     public int estimateUnreportedDamageCount() {
         return shared.segments().listSegments().stream()
                 .mapToInt(Segment::getUnreportedDamageCount)
