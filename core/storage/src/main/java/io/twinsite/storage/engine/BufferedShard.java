@@ -153,6 +153,7 @@ public final class BufferedShard implements ShardStorage {
         if (runningFlush != null) {
             runningFlush.isUrgent = !runningFlush.callbacks.isEmpty()
                     || !nextFlushCallbacks.isEmpty()
+                    || backend.isSpaceScarce()
                     || unflushedBytes.getByteCount() >= options.flushBytes() / URGENT_FLUSH_DIVISOR;
         }
         if (runningFlush != null && runningFlush.commit == null) {

@@ -18,7 +18,7 @@ public interface DocumentBackend {
         return false;
     }
 
-    /** See {@link io.twinsite.storage.FreeSpace#isScarce}. The WAL then grows only until a flush completes. */
+    /** See {@link io.twinsite.storage.FreeSpace#isScarce}. Flushes are then urgent, because the WAL grows until one completes. */
     default boolean isSpaceScarce() {
         return false;
     }
