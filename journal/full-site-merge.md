@@ -7,8 +7,8 @@ then refused the deletes that would have freed space.
 **Cause.** A merge's control entries travel in the stream, and a full site refused all of that.
 
 **Fix.** A full site takes control entries and dictionaries. While it assists a recovery it also takes the other entries, down
-to half its reserve. Its scan now runs on a full disk, so there a shard has only 8 MiB, or one document, of copies in its
-logs. `site rebuild` refuses a full site.
+to half its reserve. Its scan now runs on a full disk, where it [logs no copies](merge-scan-exhausts-disk.md).
+`site rebuild` refuses a full site.
 
 Below half the reserve it takes the scan's documents that it already holds or has purged, because those log only a
 checkpoint. It therefore assembles fragmented batches before it decides.
@@ -16,6 +16,5 @@ checkpoint. It therefore assembles fragmented batches before it decides.
 **Still open.** If the recovered site has a write or a document that the full site lacks, the merge waits for space, and reads
 are refused meanwhile. The merge's request follows that write in the stream. It cannot overtake it, because a scan must
 start after the other side's last purge marker, and serving without the merge would return old documents.
-The scan can also [exhaust a nearly full disk](merge-scan-exhausts-disk.md).
 
 **Tests.** `FullSiteMergeTest` and `FullDiskIT.refusesRebuildOfFullSite`.

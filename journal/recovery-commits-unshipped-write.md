@@ -1,16 +1,20 @@
-# A write that a forced recovery commits can get no verdict
+# A write that a forced recovery committed got no verdict
 
 **Found by** simulator seeds 31008560 and 31010544, at 64bc2997.
 
-**Symptom.** A leader is isolated with an uncommitted write, and the other two nodes go on and then fail. `cluster recover` on the
-former leader commits the write, and with the link down clients can read it. The merge replaces it by a later write without a
+**Symptom.** A leader was isolated with an uncommitted write, and the other two nodes went on and then failed. `cluster recover` on the
+former leader committed the write, and with the link down clients could read it. The merge replaced it by a later write without a
 conflict record. Its client never got an acknowledgement.
 
-**Cause.** The replaced stream starts after the survivor's last sequence. The other site's checkpoint is beyond that, from the
-later leader's different writes, so it never receives this one.
+**Cause.** The replaced stream started after the survivor's last sequence. The other site's checkpoint was beyond that, from the
+later leader's different writes, so it never received this one.
 
-**Not fixed.** Sending everything after the survivor's commit index again would record acknowledged writes that were applied and
-replaced since, and so change their verdicts. An exact start needs each leadership's first sequence in the stream's handshake, and a
-history of those at the target. That was not built.
+**Fix.** A leader's first handshake names the previous branch and its last sequence, and the target stores that (`InboundBranches`).
+When the stream is replaced, the target lowers its checkpoint to the start of the first branch that the survivor lacks. It therefore
+receives exactly the diverging mutations. Sending everything after the survivor's commit index would have recorded acknowledged
+writes that were applied and replaced since. The fix needs cluster version 3 at the time of the later leader's handshake.
 
-**Test.** `UncommittedWriteRecoveryTest`, which is expected to fail. Such seeds fail with `is_committed_by_recovery=true`.
+**Cost.** A new form of the handshake message. For each leadership at the other site, a partition commits one entry before it
+answers, and keeps a row of about 25 bytes.
+
+**Tests.** `UncommittedWriteRecoveryTest` and `verification/reproductions/recovery_commits_unsent_write.py`.
