@@ -49,7 +49,12 @@ sealed interface Message
 
     record ReadConfirmed(long round) implements ToLeader {}
 
-    record ReportRequest() implements Request {}
+    /** Asks for a report. {@code canEndRecovery} is false only for a recovered sender at cluster version 3. */
+    record ReportRequest(boolean canEndRecovery) implements Request {
+        ReportRequest() {
+            this(/* canEndRecovery= */ true);
+        }
+    }
 
     /**
      * Describes the sender's durable log and memberships.

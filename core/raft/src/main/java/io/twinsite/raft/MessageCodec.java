@@ -49,6 +49,7 @@ final class MessageCodec {
     private static final int ENTRY_COPY = 21;
     private static final int ADMITTED_PROCESSES = 22;
     private static final int RETAINED_LOG = 23;
+    private static final int REPORT_REQUEST_AFTER_RECOVERY = 24;
 
     /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
     private static final long REQUESTED_SNAPSHOT_ID = 0;
@@ -84,7 +85,8 @@ final class MessageCodec {
                 writer.writeByte(VOTE_GRANTED);
                 writer.writeBoolean(granted.isPreVote());
             }
-            case ReportRequest() -> writer.writeByte(REPORT_REQUEST);
+            case ReportRequest request ->
+                writer.writeByte(request.canEndRecovery() ? REPORT_REQUEST : REPORT_REQUEST_AFTER_RECOVERY);
             case Report report -> {
                 writer.writeByte(REPORT);
                 report.last().writeTo(writer);
@@ -158,6 +160,7 @@ final class MessageCodec {
             case READ_PROBE -> new ReadProbe(reader.readCounter());
             case READ_CONFIRMED -> new ReadConfirmed(reader.readCounter());
             case REPORT_REQUEST -> new ReportRequest();
+            case REPORT_REQUEST_AFTER_RECOVERY -> new ReportRequest(/* canEndRecovery= */ false);
             case REPORT ->
                 new Report(
                         LogPosition.readFrom(reader),

@@ -385,7 +385,7 @@ final class RaftGroup implements ReplicatedLog {
                 recovery.reports.removeReport(sender.nodeId); // It may predate the end of the voter's recovery.
                 election.onVoteGranted(sender, granted);
             }
-            case ReportRequest() -> onReportRequest(sender);
+            case ReportRequest request -> onReportRequest(sender, request);
             case Report report -> onReport(sender, report);
             case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkBoundaries(positions);
             case Message.RetainedLog _ -> {}
@@ -399,13 +399,15 @@ final class RaftGroup implements ReplicatedLog {
         }
     }
 
-    private void onReportRequest(Peer sender) {
+    private void onReportRequest(Peer sender, ReportRequest request) {
         if (leader != null && leader.isAcquired()) {
             leader.sendConfirmedReport(sender);
             return;
         }
-        // The report may let a voter with an old disk elect a log that lacks committed entries.
-        markHistoryUnconfirmed();
+        if (request.canEndRecovery()) {
+            // The report may let a voter with an old disk elect a log that lacks committed entries.
+            markHistoryUnconfirmed();
+        }
         election.onReportRequested();
         recovery.sendReport(sender);
         if (leader != null) {

@@ -124,8 +124,10 @@ final class Recovery {
                     + (reports.isGroupEmpty()
                             ? shard.settings.electionTimeoutMillis() / EMPTY_GROUP_POLLS_PER_TIMEOUT
                             : shard.settings.electionTimeoutMillis());
+            var request = new ReportRequest(
+                    isRecovering || replica.isMembershipUncertain() || !shard.host.isVersion3Active());
             for (int nodeId : reports.findRequiredNodes()) {
-                replica.send(shard.peers.openPeer(nodeId), new ReportRequest());
+                replica.send(shard.peers.openPeer(nodeId), request);
             }
         }
     }

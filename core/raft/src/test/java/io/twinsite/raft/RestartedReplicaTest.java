@@ -53,6 +53,34 @@ class RestartedReplicaTest {
         assertAllReplicasContain(acknowledgedValue);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksHistoryUnconfirmedAfterLeaderlessPeriodOnlyIfReplicaRestarted(boolean isRestarted) {
+        cluster.commitValues(GROUP, 1);
+        cluster.waitUntilConverged();
+        for (SimulatedNode node : cluster.nodes) {
+            ReplicatedLog log = node.stateMachines.get(GROUP).getLog();
+            log.confirmHistory(cluster.getStatus(node.nodeId, GROUP).lastIndex());
+            assertThat(log.isHistoryUnconfirmed()).isFalse();
+        }
+
+        cluster.nodes.forEach(node -> cluster.network.isolateNode(node.nodeId));
+        cluster.loop.advanceTime(OBSERVATION_MILLIS);
+        if (isRestarted) {
+            nodeB.killProcess();
+            nodeB.startProcess();
+        }
+        cluster.network.dropFilter = message -> message instanceof VoteRequest;
+        cluster.network.healLinks();
+        cluster.loop.advanceTime(OBSERVATION_MILLIS);
+        cluster.network.clearFaults();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.nodes)
+                .extracting(node -> node.stateMachines.get(GROUP).getLog().isHistoryUnconfirmed())
+                .containsOnly(isRestarted);
+    }
+
     @Test
     void doesNotCountRestartedReplicaTowardWritesOrReads() {
         cluster.network.isolateNode(3);

@@ -39,6 +39,10 @@ final class SimulatedStateMachine implements StateMachine {
         this.values = new ArrayList<>(values);
     }
 
+    ReplicatedLog getLog() {
+        return log;
+    }
+
     List<Long> getValues() {
         return values;
     }
