@@ -207,6 +207,7 @@ class ConflictApiIT {
 
     @Test
     void exportIsCompleteOnlyOnceUntilHasPassed() {
+        int clockSkewBoundSeconds = 5;
         Instant until = Instant.now().plusSeconds(3);
 
         assertThat(exportConflicts(Map.of("key", "none", "until", until.toString()))
@@ -214,7 +215,7 @@ class ConflictApiIT {
                         .summary()
                         .complete())
                 .isTrue();
-        assertThat(Instant.now()).isAfter(until);
+        assertThat(Instant.now()).isAfter(until.plusSeconds(clockSkewBoundSeconds));
         assertThat(exportConflicts(Map.of(
                                 "key", "none", "until", until.plusSeconds(3600).toString()))
                         .getLast()

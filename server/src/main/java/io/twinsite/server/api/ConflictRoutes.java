@@ -41,7 +41,7 @@ import java.util.stream.Stream;
 final class ConflictRoutes {
     private static final String[] FILTER_PARAMETERS = {"key", "key_prefix", "origin", "since", "until", "scope"};
 
-    /** Covers the differences between the times of one site's nodes. */
+    /** Covers the age of clock samples, and the commit of a record after its detection. */
     private static final long UNTIL_MARGIN_MILLIS = 1000;
 
     private static final Duration MAX_UNTIL_WAIT = Duration.ofSeconds(15);
@@ -149,8 +149,10 @@ final class ConflictRoutes {
         var deadline = Deadline.fromNow(MAX_UNTIL_WAIT);
         while (true) {
             long slowerSiteMillis = readClockMillis(SiteClock::getPurgeNanos);
+            // A leader dates records by its own clock, which can be behind its site's time by the bound.
             long passedMillis =
                     (slowerSiteMillis == 0 ? readRunningMillis() - clockSkewBound.toMillis() : slowerSiteMillis)
+                            - clockSkewBound.toMillis()
                             - UNTIL_MARGIN_MILLIS;
             if (untilMillis <= passedMillis) {
                 return true;
