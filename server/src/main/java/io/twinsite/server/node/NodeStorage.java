@@ -41,7 +41,7 @@ public final class NodeStorage {
         Tuning tuning = config.tuning();
         int segmentBytes = Math.toIntExact(tuning.walSegmentSize().bytes());
         diskMonitor = new DiskMonitor(
-                new FileVolume(config.dataDirectory().resolve("reserve")),
+                FileVolume.openReserve(config.dataDirectory().resolve("reserve")),
                 DiskReserve.forDisk(getTotalDiskBytes(), config.shardCount(), segmentBytes));
         int segmentCount = Math.toIntExact(tuning.walSize().bytes() / segmentBytes);
         wal = new WalService(

@@ -16,6 +16,16 @@ public record FileVolume(Path reserveFile) implements Volume {
     private static final NativeFunction FALLOCATE =
             new NativeFunction("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
 
+    /** Gives the file its blocks again, if they fit. A sparse copy keeps its length, which would count as free space. */
+    public static FileVolume openReserve(Path reserveFile) {
+        var volume = new FileVolume(reserveFile);
+        long sizeBytes = volume.getPreallocatedBytes();
+        if (sizeBytes > 0 && sizeBytes < volume.getUsableBytes()) {
+            volume.resizePreallocation(sizeBytes);
+        }
+        return volume;
+    }
+
     @Override
     public long getUsableBytes() {
         return reserveFile.resolveSibling(".").toFile().getUsableSpace();
@@ -29,7 +39,7 @@ public record FileVolume(Path reserveFile) implements Volume {
     @Override
     public void resizePreallocation(long sizeBytes) {
         try (var channel = FileChannel.open(reserveFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (sizeBytes <= channel.size()) {
+            if (sizeBytes < channel.size() || sizeBytes == 0) {
                 // A file system may reuse the blocks only once the truncation is durable.
                 channel.truncate(sizeBytes).force(true);
             } else {

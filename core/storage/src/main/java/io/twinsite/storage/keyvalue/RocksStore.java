@@ -11,6 +11,7 @@ import io.twinsite.storage.disk.MediaErrors;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +53,10 @@ public class RocksStore implements KeyValueStore {
 
     /** Opens or creates the database, and takes ownership of {@code configuration}. */
     public RocksStore(Path directory, RocksConfiguration configuration) {
+        this(directory, configuration, SpaceReclaimer.DEFAULT_MIN_DELAY);
+    }
+
+    RocksStore(Path directory, RocksConfiguration configuration, Duration minCompactionDelay) {
         this.directory = directory;
         this.configuration = configuration;
         try {
@@ -71,7 +76,7 @@ public class RocksStore implements KeyValueStore {
             throw exception;
         }
         latestReader = new Reader(null);
-        spaceReclaimer = new SpaceReclaimer(database);
+        spaceReclaimer = new SpaceReclaimer(database, minCompactionDelay);
         if (!configuration.areCompactionsEnabled()) {
             spaceReclaimer.suspendCompactions();
         }
@@ -299,7 +304,9 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void deleteValue(byte[] key) {
             runOperation(() -> batch.delete(getFamily(key), key));
-            if (isSpaceScarce && getFamily(key).equals(families.getFirst())) {
+            // Operators purge the conflict log to keep the disk from becoming full.
+            if ((isSpaceScarce || KeySpace.getSpaceId(key) == KeySpace.CONFLICTS)
+                    && getFamily(key).equals(families.getFirst())) {
                 spaceReclaimer.scheduleCompaction(families.getFirst());
             }
             scheduleBlobReclamation(key);

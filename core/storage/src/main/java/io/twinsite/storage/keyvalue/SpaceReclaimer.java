@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SpaceReclaimer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
-    private static final long MIN_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
+    static final Duration DEFAULT_MIN_DELAY = Duration.ofMinutes(1);
 
     /** Keeps compaction of a large family to a small share of the time. */
     private static final int DELAY_PER_COMPACTION_TIME = 20;
@@ -36,9 +36,12 @@ final class SpaceReclaimer implements AutoCloseable {
     private final Set<ColumnFamilyHandle> scheduledFamilies = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor scheduler = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("engine-reclaim").daemon().factory());
-    private volatile long delayNanos = MIN_DELAY_NANOS;
+    private final long minDelayNanos;
+    private volatile long delayNanos;
 
-    SpaceReclaimer(RocksDB database) {
+    SpaceReclaimer(RocksDB database, Duration minDelay) {
+        this.minDelayNanos = minDelay.toNanos();
+        this.delayNanos = minDelayNanos;
         this.database = database;
         scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
@@ -79,7 +82,7 @@ final class SpaceReclaimer implements AutoCloseable {
                 scheduleCompaction(family);
             }
         }
-        delayNanos = Math.max(MIN_DELAY_NANOS, (System.nanoTime() - startNanos) * DELAY_PER_COMPACTION_TIME);
+        delayNanos = Math.max(minDelayNanos, (System.nanoTime() - startNanos) * DELAY_PER_COMPACTION_TIME);
     }
 
     private void rewriteBlobFilesIfFragmented(ColumnFamilyHandle family) throws RocksDBException {

@@ -37,7 +37,7 @@ class SpaceReclaimerTest {
         database = RocksDB.open(
                 configuration.getDatabaseOptions(), directory.toString(), configuration.getFamilies(), families);
         family = families.get(configuration.getFamilyIndex(KeySpace.MUTATIONS));
-        reclaimer = new SpaceReclaimer(database);
+        reclaimer = new SpaceReclaimer(database, SpaceReclaimer.DEFAULT_MIN_DELAY);
         try (var flushOptions = new FlushOptions()) {
             for (int index = 0; index < CHUNK_COUNT; index++) {
                 database.put(family, createKey(index), new byte[CHUNK_BYTES]);
