@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,8 @@ final class AttributeValueDeserializer extends JsonDeserializer<JsonNode> {
     public JsonNode deserialize(JsonParser parser, DeserializationContext context) throws IOException {
         var output = new ByteArrayOutputStream();
         try (var generator = ApiJson.MAPPER.createGenerator(output)) {
+            // Escaped surrogate pairs would triple the size of such characters, and could exceed the attributes' limit.
+            generator.enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature());
             for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
                 if (token.isNumeric()) {
                     generator.writeNumber(parser.getText());
