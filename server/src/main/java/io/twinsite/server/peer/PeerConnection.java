@@ -77,6 +77,11 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Returns false, and drops the frame, if the connection is closed or full, or the peer cannot read {@code kind}. */
     boolean sendFrame(FrameKind kind, byte[] buffer, int length) {
+        if (handshake.getPeerVersion() < identity.clusterVersion().getActiveVersion()) {
+            // The version rose after the handshake, and the peer would store formats that it cannot read.
+            close();
+            return false;
+        }
         if (!channel.isWritable() || handshake.getPeerVersion() < kind.getFirstVersion()) {
             return false;
         }
