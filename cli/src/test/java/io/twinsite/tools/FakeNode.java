@@ -4,7 +4,9 @@ import com.sun.net.httpserver.HttpServer;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.Problem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -17,7 +19,10 @@ public final class FakeNode implements AutoCloseable {
     public FakeNode(Object response) throws IOException {
         server = HttpServer.create(new InetSocketAddress("localhost", 0), 0, "/", exchange -> {
             try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
+                if (response instanceof Problem) {
+                    exchange.getResponseHeaders().set("Content-Type", ApiHeaders.PROBLEM_TYPE);
+                }
+                exchange.sendResponseHeaders(response instanceof Problem problem ? problem.status() : 200, 0);
                 exchange.getResponseBody().write(ApiJson.toBytes(response));
                 exchange.getResponseBody().write('\n');
             }

@@ -99,15 +99,21 @@ public final class ConflictFollower {
             client.streamLines(request.setTimeout(READ_TIMEOUT), this::deliverLine);
             return true;
         } catch (ToolException e) {
-            if (e instanceof ApiException refusal
-                    && refusal.getCode() != ProblemCode.UNAVAILABLE
-                    && refusal.getCode() != ProblemCode.OVERLOADED) {
+            if (e instanceof ApiException refusal && !isTemporary(refusal.getCode())) {
                 throw e;
             }
             Terminal.printDiagnostic("Reconnecting to %s: %s".formatted(site, e.getMessage()));
             reloadCluster();
             return false;
         }
+    }
+
+    // A cursor shows that the cluster has the feed. A node with an empty disk refuses it until it learns the cluster
+    // version.
+    private boolean isTemporary(ProblemCode code) {
+        return code == ProblemCode.UNAVAILABLE
+                || code == ProblemCode.OVERLOADED
+                || (code == ProblemCode.INVALID_STATE && cursors.hasCursor());
     }
 
     /** The site's nodes may have been replaced since the last read. */

@@ -50,15 +50,23 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Key prefix = keyPrefix.getPrefix();
+        // System.out would hide a write error.
+        var standardOutput = new FileOutputStream(FileDescriptor.out);
+        boolean isStarted = false;
         try (var pages =
                 scanOptions.connectToSite(clusterOptions.readClusterFile(), site.resolveSite(clusterOptions))) {
+            Key prefix = keyPrefix.getPrefix();
             SiteScanner scanner = scanOptions.createScanner(pages);
-            // System.out would hide a write error.
+            isStarted = true;
             long documentCount = file == null
-                    ? new Exporter(scanner, new FileOutputStream(FileDescriptor.out)).exportDocuments(prefix)
+                    ? new Exporter(scanner, standardOutput).exportDocuments(prefix)
                     : exportToFile(scanner, prefix, file.toAbsolutePath());
             Terminal.printDiagnostic("Exported %s documents.".formatted(formatCount(documentCount)));
+        } finally {
+            if (!isStarted && file == null) {
+                // `load` accepts an empty input.
+                Exporter.writeIncompleteRecord(standardOutput);
+            }
         }
         return ExitCode.OK;
     }

@@ -34,6 +34,11 @@ public final class Exporter {
         this.output = output;
     }
 
+    /** Writes the output of an export that failed before {@link #exportDocuments}. */
+    public static void writeIncompleteRecord(OutputStream output) throws IOException {
+        output.write(INCOMPLETE_RECORD);
+    }
+
     /** Returns the number of documents, or throws if any is missing. */
     public long exportDocuments(@Nullable Key keyPrefix) throws IOException {
         boolean isComplete = false;

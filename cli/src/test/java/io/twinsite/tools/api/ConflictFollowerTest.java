@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ConflictFeedLine;
+import io.twinsite.protocol.http.Problem;
+import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.SiteList;
 import io.twinsite.tools.FakeNode;
 import java.io.IOException;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConflictFollowerTest {
     @Test
@@ -27,6 +31,27 @@ class ConflictFollowerTest {
             });
 
             assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessage("received cursor=7");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, received cursor=7", "false, cluster version 1"})
+    @Timeout(60)
+    void waitsForEmptiedSiteOnlyIfClusterHasFeed(boolean hasCursor, String expectedMessage) throws IOException {
+        try (var emptyNode =
+                        new FakeNode(new Problem("Conflict", 409, ProblemCode.INVALID_STATE, "cluster version 1"));
+                var rebuiltNode = new FakeNode(new ConflictFeedLine("east", 0, "7", null, null))) {
+            var clusters = List.of(emptyNode.createClusterFile(), rebuiltNode.createClusterFile())
+                    .iterator();
+            var cursors = new ConflictCursors(null, false);
+            if (hasCursor) {
+                cursors.advanceCursor(new ConflictFeedLine("west", 0, "3", null, null));
+            }
+            var follower = new ConflictFollower(clusters::next, cursors, line -> {
+                throw new IllegalStateException("received cursor=" + line.cursor());
+            });
+
+            assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessageContaining(expectedMessage);
         }
     }
 

@@ -174,6 +174,15 @@ class BackupIT {
     }
 
     @Test
+    void loadRejectsExportThatFailedBeforeItsScan() throws IOException {
+        CommandResult export = CLUSTER.runTwinsite("export", "--site=north");
+        assertThat(export.exitCode()).isNotZero();
+        Path exportFile = Files.writeString(directory.resolve("failed.jsonl"), export.stdout());
+
+        CLUSTER.runTwinsite("load", exportFile.toString()).assertExitCode(1);
+    }
+
+    @Test
     void restoreNeverReplacesWriteThatHasNotArrived() {
         CLUSTER.putDocument("east", "transit", "backed up");
         createBackup();
