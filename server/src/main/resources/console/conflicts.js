@@ -4,6 +4,7 @@ import { createConflictDetail } from "./conflict-detail.js";
 import { createConflictRows, createConflictTable } from "./conflict-table.js";
 import { createButton, createElement, createMessages, getElement } from "./dom.js";
 import { formatTime } from "./format.js";
+import { encodeKey, parseKey } from "./keys.js";
 import { Loader } from "./loader.js";
 import { formatQuery, formatRoute, getRoute, openRoute } from "./routes.js";
 
@@ -35,7 +36,13 @@ function markSelectedRow() {
  * @returns {Promise<ConflictPage>}
  */
 async function fetchPage(filter, cursor, signal) {
-  const query = formatQuery({ ...filter, limit: String(PAGE_SIZE), cursor });
+  const { key, key_prefix, ...otherFilters } = filter;
+  const query = [
+    ...Object.entries({ key, key_prefix }).flatMap(([name, text]) =>
+      text ? [`${name}=${encodeKey(parseKey(text))}`] : [],
+    ),
+    formatQuery({ ...otherFilters, limit: String(PAGE_SIZE), cursor }),
+  ].join("&");
   /** @type {ConflictPage} */
   const page = await fetchLosslessJson(`/v1/conflicts?${query}`, { signal });
   return page.conflicts.length === 0 && page.next_cursor !== null ? fetchPage(filter, page.next_cursor, signal) : page;

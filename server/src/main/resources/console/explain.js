@@ -15,7 +15,7 @@ import {
 } from "./keys.js";
 import { Loader } from "./loader.js";
 import { openRoute } from "./routes.js";
-import { decodeUtf8, escapeInvisibleCharacters } from "./text.js";
+import { escapeInvisibleCharacters } from "./text.js";
 
 const SITE_NAMES = ["east", "west"];
 
@@ -114,7 +114,7 @@ function createConflictList(key, { conflicts, notes }) {
     const text = notes.length === 0 ? "Neither site has a record." : "It is unknown whether the key has records.";
     return createElement("p", "muted", text);
   }
-  const rows = createConflictRows(conflicts, { key: decodeUtf8(key) ?? "" });
+  const rows = createConflictRows(conflicts, { key: formatKey(key) });
   return createElement("div", "scroll-area", createConflictTable(createElement("tbody", "", ...rows)));
 }
 

@@ -62,7 +62,16 @@ export function formatDocumentPath(key) {
   if (text === "." || text === "..") {
     throw new Error(`a browser cannot request this key; use the command line: key=${text}`);
   }
-  return `/v1/documents/${text === null ? formatHex(key, "%") : encodeURIComponent(text)}`;
+  return `/v1/documents/${encodeKey(key)}`;
+}
+
+/**
+ * Percent-encodes `key` for a URL.
+ * @param {Uint8Array} key
+ */
+export function encodeKey(key) {
+  const text = decodeUtf8(key);
+  return text === null ? formatHex(key, "%") : encodeURIComponent(text);
 }
 
 /** @param {Uint8Array} key */

@@ -65,6 +65,17 @@ class ConsoleIT {
     }
 
     @Test
+    void findsConflictByKeyAsListShowsIt() {
+        ApiAssertions.createConflicts(CLUSTER, List.of("dock\\7 "), "1", "2");
+        String shownKey = "dock\\\\7\\u{20}";
+        openConsole("#conflicts");
+
+        browser.submitInput("#conflict-filter [name=key]", shownKey);
+
+        browser.waitForTexts("#conflict-list .key", shownKey);
+    }
+
+    @Test
     void findsDifferencesInFlagsAndAttributesOfIdenticalBodies() {
         CLUSTER.getLink().cutLink();
         putSealedDocument("east", "1", "9007199254740992");
