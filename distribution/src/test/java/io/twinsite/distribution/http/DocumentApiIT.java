@@ -87,6 +87,16 @@ class DocumentApiIT {
     }
 
     @Test
+    void refusesPartialPut() {
+        CLUSTER.putDocument("east", "partial", "whole");
+
+        assertProblem(
+                east, createPut("partial").setHeader("Content-Range", "bytes 4-4/5"), ProblemCode.INVALID_REQUEST);
+
+        assertThat(CLUSTER.getDocument("east", "partial")).isEqualTo("whole");
+    }
+
+    @Test
     void conditionalWritesRequireCurrentState() {
         assertProblem(east, createPut("conditional").setHeader("If-Match", "*"), ProblemCode.PRECONDITION_FAILED);
         long cas = east.fetchJson(createPut("conditional").setHeader("If-None-Match", "*"), WriteResult.class)

@@ -72,6 +72,11 @@ final class RequestRouter {
     private Accepted acceptRequest(RouteTable.Match match, HttpRequest request, SocketAddress clientAddress) {
         Route route = match.route();
         Principal principal = authorizeRequest(route, request, clientAddress);
+        // RFC 9110, section 14.5: a part of a body must not replace the whole.
+        String contentRange = request.headers().get(HttpHeaderNames.CONTENT_RANGE);
+        if (contentRange != null && request.method().equals(HttpMethod.PUT)) {
+            throw ApiException.ofInvalidRequest("a partial PUT is not supported: Content-Range=" + contentRange);
+        }
         var parameters = new Parameters(match, request.uri());
         return new Accepted(principal, parameters.findBytes("key"), route.maxBodyBytes(), body -> {
             var apiRequest = new ApiRequest(principal, parameters, request.headers(), body);
