@@ -1,65 +1,71 @@
 package io.twinsite.server.peer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
-final class PeerConnectionTest {
+final class PeerConnectionTest implements PeerListener {
     private static final NodeId DIALER = new NodeId(Site.EAST, 1);
     private static final NodeId ACCEPTOR = new NodeId(Site.EAST, 2);
 
-    /** A greeting ends with the supported version, the shard index and the process ID. */
-    private static final int VERSION_OFFSET_FROM_END = 2 + Long.BYTES;
+    private final EmbeddedChannel dialerChannel = new EmbeddedChannel();
+    private final EmbeddedChannel acceptorChannel = new EmbeddedChannel(new DelayedClose());
+    private int receivedFrameCount;
 
-    private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V2);
-
-    @ParameterizedTest
-    @CsvSource({"2, false", "3, true"})
-    void closesOnlyIfClusterVersionRisesAbovePeers(byte peerVersion, boolean staysOpen) {
-        PeerConnection connection = acceptPeer(peerVersion);
-        assertThat(connection.sendFrame(FrameKind.RAFT, new byte[1], 1)).isTrue();
-
-        clusterVersion.activateVersion(ClusterVersion.V3);
-
-        assertThat(connection.sendFrame(FrameKind.RAFT, new byte[1], 1)).isEqualTo(staysOpen);
-        assertThat(channel.isOpen()).isEqualTo(staysOpen);
-        channel.finishAndReleaseAll();
+    /** Keeps the channel open, as an {@code SslHandler} does until it has sent {@code close_notify}. */
+    private static final class DelayedClose extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void close(ChannelHandlerContext context, ChannelPromise promise) {}
     }
 
-    private PeerConnection acceptPeer(byte peerVersion) {
-        var connection =
-                new PeerConnection(channel, createIdentity(ACCEPTOR), 0, null, null, new RefusalLog(), _ -> {});
+    @Test
+    void decodesNothingAfterMalformedFrameWhileCloseIsPending() {
+        PeerConnection dialer = startConnection(dialerChannel, DIALER, ACCEPTOR);
+        startConnection(acceptorChannel, ACCEPTOR, null);
+        exchangeBytes();
+
+        dialer.sendFrame(FrameKind.RAFT, new byte[1], 1);
+        dialer.sendFrame(FrameKind.RAFT, new byte[1], 1);
+        exchangeBytes();
+
+        assertThat(receivedFrameCount).isEqualTo(1);
+    }
+
+    @Override
+    public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
+        receivedFrameCount++;
+        throw new MalformedDataException("the test refuses every frame");
+    }
+
+    @Override
+    public void onDisconnected(NodeId peer) {}
+
+    private PeerConnection startConnection(EmbeddedChannel channel, NodeId self, NodeId dialedPeer) {
+        var identity = new PeerIdentity(self, "settings", 1, ClusterVersion.createLatest(), new byte[] {1}, null, null);
+        var connection = new PeerConnection(channel, identity, 0, dialedPeer, this, new RefusalLog(), _ -> {});
         connection.startHandshake();
-        var isGreeting = new boolean[] {true};
-        var dialer = new PeerHandshake(createIdentity(DIALER), 0, ACCEPTOR, message -> {
-            if (isGreeting[0]) {
-                // The handshake signs this same array.
-                message[message.length - VERSION_OFFSET_FROM_END] = peerVersion;
-                isGreeting[0] = false;
-            }
-            channel.writeInbound(
-                    Unpooled.buffer().writeInt(message.length).writeByte(0).writeBytes(message));
-        });
-        dialer.sendGreeting();
-        ByteBuf greeting = channel.readOutbound();
-        dialer.receiveMessage(ByteBufUtil.getBytes(greeting.skipBytes(FrameDecoder.HEADER_BYTES)));
-        greeting.release();
-        assertThat(connection.getPeer()).isEqualTo(DIALER);
         return connection;
     }
 
-    private PeerIdentity createIdentity(NodeId node) {
-        return new PeerIdentity(node, "settings", 1, clusterVersion, "secret".getBytes(UTF_8), null, null);
+    private void exchangeBytes() {
+        while (!dialerChannel.outboundMessages().isEmpty()) {
+            transferBytes(dialerChannel, acceptorChannel);
+            transferBytes(acceptorChannel, dialerChannel);
+        }
+    }
+
+    private static void transferBytes(EmbeddedChannel source, EmbeddedChannel target) {
+        for (Object bytes = source.readOutbound(); bytes != null; bytes = source.readOutbound()) {
+            target.writeInbound(bytes);
+        }
     }
 }
