@@ -14,16 +14,17 @@ its headers and more for its body. Timestamps in two failing runs show the time 
 
 A warm node reads those uploads in 0.3 to 0.5 s of CPU time. Waiting for a CPU, and the page faults of a heap that was not pre-touched, multiplied that.
 
-`UploadScheduler` now pauses bodies above 16 KiB once a poll has read 1 MiB of them, and resumes one per poll in arrival order.
-A request with a `Lock-Token` is never paused. It could therefore overtake a large stale write to its own key, which would then overwrite it.
-So it resumes such writes, and waits up to 1 s until they have joined the lock's queue.
+**A fix was built and undone.** It paused bodies above 16 KiB once a poll had read 1 MiB, and resumed one per poll. A request with a
+`Lock-Token` was never paused, and waited up to 1 s for paused writes to its own key. The reproduction then passed, but an independent
+test found two bugs that need no overloaded machine:
 
-The costs: a paused body takes two more system calls per pause, and a holder waits that second if a paused write to its key stalls.
+- Beside many small reads, 500 uploads took up to 7 s instead of 0.5 s. A paused stale write landed after the holder's, which went through another node.
+- One slow upload to the locked key delayed the holder until its lock had expired.
 
-Two waits remain, and no fix of them was attempted:
+A port cannot reorder requests without hiding the earlier ones from the lock's queue. Two similar waits have had no attempt:
 
 - Forwarded requests share one connection per peer in arrival order, and are retried while it has 64 MiB unsent. With 500 uploads on
   that machine it was full for several seconds.
 - A shard reads up to 8 MiB per KV connection and poll. An SDK sends all keys over one connection, so a pause would also delay its holders.
 
-Tests: `UploadSchedulingTest`, and the expected failure `ClusterRpcTest.sendsSmallCallWhileLargeRequestsFillTheConnection`.
+Test of the forwarding wait only: the expected failure `ClusterRpcTest.sendsSmallCallWhileLargeRequestsFillTheConnection`.

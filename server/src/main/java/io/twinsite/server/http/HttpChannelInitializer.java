@@ -2,7 +2,6 @@ package io.twinsite.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -12,8 +11,6 @@ import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.ConnectionLimiter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +26,10 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
     private final BufferBudget budget;
     private final ConnectionLimiter connectionLimiter;
     private final Duration transferTimeout;
-    private final Duration earlierWriteTimeout;
     private final OpenRequests openRequests = new OpenRequests(System::nanoTime);
-    private final Map<EventLoop, UploadScheduler> uploadSchedulers = new ConcurrentHashMap<>();
 
     public HttpChannelInitializer(
             List<Route> routes, Authenticator authenticator, @Nullable SslContext tlsContext, HttpLimits limits) {
-        this(routes, authenticator, tlsContext, limits, UploadScheduler.EARLIER_WRITE_TIMEOUT);
-    }
-
-    HttpChannelInitializer(
-            List<Route> routes,
-            Authenticator authenticator,
-            @Nullable SslContext tlsContext,
-            HttpLimits limits,
-            Duration earlierWriteTimeout) {
-        this.earlierWriteTimeout = earlierWriteTimeout;
         this.tlsContext = tlsContext;
         this.router = new RequestRouter(routes, authenticator);
         this.budget = limits.createBudget();
@@ -64,8 +49,6 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
         if (permit == null) {
             return;
         }
-        UploadScheduler uploadScheduler = uploadSchedulers.computeIfAbsent(
-                channel.eventLoop(), eventLoop -> new UploadScheduler(eventLoop, earlierWriteTimeout));
         var headMeter = new RequestHeadMeter(permit);
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
@@ -78,14 +61,6 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
                         new WriteTimeoutHandler(transferTimeout.toMillis(), TimeUnit.MILLISECONDS),
                         headMeter,
                         new HttpServerCodec(decoderConfig),
-                        new HttpConnection(
-                                channel,
-                                router,
-                                budget,
-                                transferTimeout,
-                                openRequests,
-                                permit,
-                                headMeter,
-                                uploadScheduler));
+                        new HttpConnection(channel, router, budget, transferTimeout, openRequests, permit, headMeter));
     }
 }

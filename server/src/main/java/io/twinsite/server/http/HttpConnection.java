@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.twinsite.protocol.config.Durations;
-import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.security.ConnectionLimiter;
@@ -51,12 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final OpenRequests openRequests;
     private final ConnectionLimiter.Permit permit;
     private final RequestHeadMeter headMeter;
-    private final UploadScheduler uploadScheduler;
     private final Queue<HttpObject> pendingMessages = new ArrayDeque<>();
-
-    /** Also covers the body of a rejected request, which is still read. */
-    private UploadScheduler.Transfer transfer;
-
     private @Nullable Upload upload;
     private @Nullable Future<?> readTimeout;
     private boolean isResponding;
@@ -69,8 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             Duration transferTimeout,
             OpenRequests openRequests,
             ConnectionLimiter.Permit permit,
-            RequestHeadMeter headMeter,
-            UploadScheduler uploadScheduler) {
+            RequestHeadMeter headMeter) {
         this.permit = permit;
         this.headMeter = headMeter;
         this.openRequests = openRequests;
@@ -79,8 +72,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.account = budget.openAccount();
         this.transferTimeout = transferTimeout;
         this.responseWriter = new ResponseWriter(channel, account);
-        this.uploadScheduler = uploadScheduler;
-        this.transfer = uploadScheduler.createTransfer(this::updateAutoRead);
     }
 
     @Override
@@ -107,7 +98,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         openRequests.removeConnection(this);
         cancelReadTimeout();
         discardUpload();
-        transfer.recordEnd();
         pendingMessages.forEach(ReferenceCountUtil::release);
         pendingMessages.clear();
     }
@@ -125,8 +115,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             try {
                 if (message instanceof HttpRequest request) {
                     startRequest(request);
-                } else if (message instanceof HttpContent content) {
-                    receiveContent(content);
+                } else if (message instanceof HttpContent content && upload != null) {
+                    continueUpload(upload, content);
                 }
             } catch (ApiException exception) {
                 rejectUpload(exception);
@@ -137,27 +127,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (pendingMessages.isEmpty()) {
             headMeter.recordEmptyQueue();
         }
-        updateAutoRead();
-    }
-
-    private void updateAutoRead() {
-        channel.config().setAutoRead(pendingMessages.isEmpty() && !transfer.isPaused());
-    }
-
-    private void receiveContent(HttpContent content) {
-        if (content instanceof LastHttpContent) {
-            transfer.recordEnd();
-        } else {
-            transfer.recordChunk(content.content().readableBytes());
-        }
-        if (upload != null) {
-            continueUpload(upload, content);
-        }
+        channel.config().setAutoRead(pendingMessages.isEmpty());
     }
 
     private void startRequest(HttpRequest request) {
         openRequests.addConnection(this);
-        transfer = uploadScheduler.createTransfer(this::updateAutoRead);
         if (request.decoderResult().isFailure()) {
             rejectRequest(request, ApiResponse.ofProblem(abortMalformedRequest(request, request)));
             return;
@@ -181,7 +155,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         }
         upload.body().validateSize(HttpUtil.getContentLength(request, 0L));
-        transfer.recordAcceptance(accepted.key(), request.headers().contains(ApiHeaders.LOCK_TOKEN));
         if (HttpUtil.is100ContinueExpected(request)) {
             HttpUtil.set100ContinueExpected(request, false);
             channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -197,14 +170,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (content instanceof LastHttpContent) {
             openRequests.requireAccepting();
             upload = null;
-            UploadScheduler.Transfer completedTransfer = transfer;
             startResponse(current.request(), () -> {
                 try {
-                    completedTransfer.awaitEarlierWrites();
                     return current.handler().apply(current.body().takeBytes());
                 } finally {
                     current.body().releaseBudget();
-                    completedTransfer.recordSubmission();
                 }
             });
         }
@@ -234,7 +204,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void discardUpload() {
         if (upload != null) {
             upload.body().releaseBudget();
-            transfer.recordSubmission();
             upload = null;
         }
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A request's path and query parameters. A value that does not parse ends the request with status 400. */
 public final class Parameters {
@@ -99,12 +98,6 @@ public final class Parameters {
                     .formatted(name, Durations.format(limit), Durations.format(value)));
         }
         return value;
-    }
-
-    /** Returns the percent-decoded bytes of {@code name}, one per char, or null if it is absent. */
-    @Nullable
-    String findBytes(String name) {
-        return bytesByName.get(name);
     }
 
     // A misspelled filter would otherwise widen a query or a purge.

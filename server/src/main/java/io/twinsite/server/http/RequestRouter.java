@@ -30,16 +30,8 @@ final class RequestRouter {
     /** The outcome of routing. */
     sealed interface Decision {}
 
-    /**
-     * The request is answered by applying {@code handler} to its body. The handler does not throw.
-     *
-     * @param key the unvalidated bytes of the parameter {@code key}, one per char, or null if there is none
-     */
-    record Accepted(
-            @Nullable Principal principal,
-            @Nullable String key,
-            int maxBodyBytes,
-            Function<byte[], ApiResponse> handler)
+    /** The request is answered by applying {@code handler} to its body. The handler does not throw. */
+    record Accepted(@Nullable Principal principal, int maxBodyBytes, Function<byte[], ApiResponse> handler)
             implements Decision {}
 
     /** The request is answered with {@code response}, and its body is discarded. */
@@ -78,7 +70,7 @@ final class RequestRouter {
             throw ApiException.ofInvalidRequest("a partial PUT is not supported: Content-Range=" + contentRange);
         }
         var parameters = new Parameters(match, request.uri());
-        return new Accepted(principal, parameters.findBytes("key"), route.maxBodyBytes(), body -> {
+        return new Accepted(principal, route.maxBodyBytes(), body -> {
             var apiRequest = new ApiRequest(principal, parameters, request.headers(), body);
             if (principal == null || !isAudited(route)) {
                 return invokeHandler(route, apiRequest);
