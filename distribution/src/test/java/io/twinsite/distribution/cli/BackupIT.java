@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.channel.EventLoopGroup;
 import io.twinsite.distribution.fixture.CommandResult;
+import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.files.Directories;
@@ -175,8 +176,8 @@ class BackupIT {
 
     @Test
     void loadRejectsExportThatFailedBeforeItsScan() throws IOException {
-        CommandResult export = CLUSTER.runTwinsite("export", "--site=north");
-        assertThat(export.exitCode()).isNotZero();
+        CommandResult export =
+                Commands.runTwinsite("--directory=" + directory, "export").assertExitCode(1);
         Path exportFile = Files.writeString(directory.resolve("failed.jsonl"), export.stdout());
 
         CLUSTER.runTwinsite("load", exportFile.toString()).assertExitCode(1);
