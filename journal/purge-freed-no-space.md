@@ -3,5 +3,5 @@
 - **Found by** an independent test of the operator's tools.
 - **Symptom.** The runbook advises a purge before a disk is full. 300 MiB of purged records kept their space until it was.
 - **Cause.** A deletion scheduled a compaction only on a full disk.
-- **Fix.** The deletion of a conflict record always does. With `conflict_retention`, such compactions can take up to 5% of one background thread's time per store.
-- **Test.** `ConflictPurgeSpaceTest`.
+- **A fix was built and undone.** Every deletion of a conflict record scheduled one. But a compaction copies all live records before it frees any. In an independent test, a purge of 20 records took three low disks to `disk_full` together, and 296 puts were refused.
+- **Test.** `ConflictPurgeSpaceTest`, which is expected to fail.

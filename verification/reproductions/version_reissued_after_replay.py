@@ -7,7 +7,15 @@
 import argparse
 import time
 
-from recovery_cluster import EAST_NODES, WEST_NODES, Cluster, log, require, run_scenario, wait_until
+from recovery_cluster import (
+    EAST_NODES,
+    WEST_NODES,
+    Cluster,
+    log,
+    require,
+    run_scenario,
+    wait_until,
+)
 
 KEY = "pallet"
 CLOCK_SETTLING_TIME_S = 6

@@ -10,9 +10,6 @@ import java.util.Arrays;
  * @param spaceId a record table's ID, or one of this class's constants
  */
 public record KeySpace(int partition, int spaceId) {
-    /** The ID of the record table that holds the conflict log. */
-    public static final int CONFLICTS = 0;
-
     public static final int PARTITION_STATE = 16;
     public static final int MUTATIONS = 17;
     public static final int DOCUMENT_METADATA = 18;

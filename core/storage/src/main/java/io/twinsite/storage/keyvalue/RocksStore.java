@@ -304,9 +304,7 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void deleteValue(byte[] key) {
             runOperation(() -> batch.delete(getFamily(key), key));
-            // Operators purge the conflict log to keep the disk from becoming full.
-            if ((isSpaceScarce || KeySpace.getSpaceId(key) == KeySpace.CONFLICTS)
-                    && getFamily(key).equals(families.getFirst())) {
+            if (isSpaceScarce && getFamily(key).equals(families.getFirst())) {
                 spaceReclaimer.scheduleCompaction(families.getFirst());
             }
             scheduleBlobReclamation(key);

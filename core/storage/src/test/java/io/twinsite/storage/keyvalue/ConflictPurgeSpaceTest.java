@@ -2,6 +2,7 @@ package io.twinsite.storage.keyvalue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.testing.ExpectedFailure;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,12 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConflictPurgeSpaceTest {
-    private static final KeySpace CONFLICTS = new KeySpace(0, KeySpace.CONFLICTS);
+    private static final KeySpace CONFLICTS = new KeySpace(0, 0);
     private static final int RECORD_COUNT = 32;
     private static final int RECORD_BYTES = 1 << 20;
     private static final long MAX_REMAINING_BYTES = (long) RECORD_COUNT * RECORD_BYTES / 4;
 
     @Test
+    @ExpectedFailure(messagePattern = "bytes after the purge")
     void freesSpaceOfPurgedRecordsBeforeDiskIsFull(@TempDir Path directory) throws InterruptedException {
         try (var store = new RocksStore(directory, new RocksConfiguration(1 << 20), Duration.ofMillis(100))) {
             var random = new SplittableRandom(1);
@@ -34,10 +36,10 @@ class ConflictPurgeSpaceTest {
                 }
             });
 
-            for (int pollCount = 0; pollCount < 600 && sumFileSizes(directory) > MAX_REMAINING_BYTES; pollCount++) {
+            for (int pollCount = 0; pollCount < 50 && sumFileSizes(directory) > MAX_REMAINING_BYTES; pollCount++) {
                 Thread.sleep(100);
             }
-            assertThat(sumFileSizes(directory)).isLessThanOrEqualTo(MAX_REMAINING_BYTES);
+            assertThat(sumFileSizes(directory)).as("bytes after the purge").isLessThanOrEqualTo(MAX_REMAINING_BYTES);
         }
     }
 
