@@ -30,6 +30,10 @@ public record Member(
                 name, other.host, other.kvPort, other.httpPort, other.peerPort, rack, other.linkAddress, initial);
     }
 
+    public Member withLinkAddress(Address address) {
+        return new Member(name, host, kvPort, httpPort, peerPort, rack, address, initial);
+    }
+
     public Address getKvAddress() {
         return new Address(host, kvPort);
     }

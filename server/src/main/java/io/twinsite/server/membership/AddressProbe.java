@@ -27,9 +27,7 @@ final class AddressProbe {
         this.services = services;
         moveAnnouncement =
                 new Procedure<>(services, "membership.announce_move", StagedMove.class, Boolean.class, move -> {
-                    if (isAnnouncedByCurrentProcess(move)) {
-                        registry.adoptCurrentAddresses(move.staged(), move.current());
-                    }
+                    applyMove(move, registry);
                     return true;
                 });
         selfDescription = new Procedure<>(
@@ -58,11 +56,33 @@ final class AddressProbe {
         });
     }
 
+    /** A gateway can move without the node's restart, so a working route overrides the link address that it announces. */
+    private void applyMove(StagedMove move, MemberRegistry registry) {
+        if (!isAnnouncedByCurrentProcess(move)) {
+            return;
+        }
+        if (isConnectedThroughStagedRoute(move)) {
+            registry.adoptVerifiedAddresses(
+                    move.current().withLinkAddress(move.staged().getCrossSiteAddress()));
+        } else {
+            registry.adoptCurrentAddresses(move.staged(), move.current());
+        }
+    }
+
+    private boolean isConnectedThroughStagedRoute(StagedMove move) {
+        NodeId node = ClusterMembers.toNodeId(move.staged().name());
+        Address address = move.staged().getCrossSiteAddress();
+        return node.site() != services.self().site()
+                && !address.equals(move.current().getCrossSiteAddress())
+                && services.rpc().isConnectedAt(node, address);
+    }
+
     /** A replaced host may hold the new file too, so a node that has answered at the staged addresses must confirm the others. */
     private boolean isAnnouncedByCurrentProcess(StagedMove move) {
         NodeId node = ClusterMembers.toNodeId(move.staged().name());
-        return !services.rpc().hasReachedMember(move.staged())
-                || (services.rpc().isConnected(node) && usesAddresses(move.current()));
+        return (!services.rpc().hasReachedMember(move.staged())
+                        || services.rpc().isConnected(node))
+                && usesAddresses(move.current());
     }
 
     boolean usesAddresses(Member member) {

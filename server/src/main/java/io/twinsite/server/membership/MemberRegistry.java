@@ -94,6 +94,11 @@ final class MemberRegistry {
         }
     }
 
+    /** Dials a node at the addresses of {@code member}, which the caller has verified. */
+    void adoptVerifiedAddresses(Member member) {
+        reloadedMembers.put(member.name(), member);
+    }
+
     /**
      * Returns the configured nodes that this one must dial although it knows nothing about them, because every initial node
      * may have been removed. A table with an operator's decision comes from the cluster, and names the members.

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.peer.FrameKind;
@@ -47,7 +48,7 @@ public final class ClusterRpc implements PeerListener {
     private final PeerChannel peerChannel;
     private final Executor handlerExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
-    private final Set<NodeId> connectedPeers = ConcurrentHashMap.newKeySet();
+    private final Map<NodeId, Address> connectedPeers = new ConcurrentHashMap<>();
     private final Set<Member> reachedMembers = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
     private final RpcRelay relay;
@@ -89,7 +90,12 @@ public final class ClusterRpc implements PeerListener {
     }
 
     public boolean isConnected(NodeId node) {
-        return node.equals(self) || connectedPeers.contains(node);
+        return node.equals(self) || connectedPeers.containsKey(node);
+    }
+
+    /** Returns whether the present connection to {@code peer} was dialed at {@code address}. */
+    public boolean isConnectedAt(NodeId peer, Address address) {
+        return address.equals(connectedPeers.get(peer));
     }
 
     /** Returns whether this process has ever connected to {@code member} at its addresses. */
@@ -136,7 +142,7 @@ public final class ClusterRpc implements PeerListener {
 
     @Override
     public void onConnected(NodeId peer, int peerShardCount) {
-        connectedPeers.add(peer);
+        connectedPeers.put(peer, peerChannel.getDialedAddress(peer));
         Member member = members.findMember(peer);
         if (member != null) {
             reachedMembers.add(member);

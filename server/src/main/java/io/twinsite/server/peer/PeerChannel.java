@@ -1,5 +1,7 @@
 package io.twinsite.server.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -48,6 +50,7 @@ public final class PeerChannel {
     private final PeerListener listener;
     private final RefusalLog refusalLog = new RefusalLog();
     private final Set<Endpoint> dialedEndpoints = new HashSet<>();
+    private final Map<NodeId, Address> dialedAddresses = new HashMap<>();
     private final Map<NodeId, Integer> shardCountsByPeer = new HashMap<>();
     private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
 
@@ -122,6 +125,11 @@ public final class PeerChannel {
     private boolean writeFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] buffer, int length) {
         PeerConnection connection = connections.get(new Endpoint(peer, shardIndex));
         return connection != null && connection.sendFrame(kind, buffer, length);
+    }
+
+    /** Returns the address of the last dial, which on the RPC channel is that of a connected peer's connection. */
+    Address getDialedAddress(NodeId peer) {
+        return requireNonNull(dialedAddresses.get(peer));
     }
 
     EventLoop getEventLoop() {
@@ -212,6 +220,7 @@ public final class PeerChannel {
         NodeId peer = endpoint.node();
         Address address =
                 peer.site() == identity.self().site() ? member.getPeerAddress() : member.getCrossSiteAddress();
+        dialedAddresses.put(peer, address);
         // Name resolution blocks, so it must not run on the event loop.
         Thread.startVirtualThread(() -> {
             InetSocketAddress resolvedAddress = address.toSocketAddress();
