@@ -3,9 +3,11 @@ package io.twinsite.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.security.Authenticator;
@@ -15,6 +17,7 @@ import java.net.SocketAddress;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +72,10 @@ final class RequestRouter {
         if (contentRange != null && request.method().equals(HttpMethod.PUT)) {
             throw ApiException.ofInvalidRequest("a partial PUT is not supported: Content-Range=" + contentRange);
         }
+        if (!route.method().equals(HttpMethod.GET)) {
+            requireCoding(request, HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.IDENTITY);
+            requireCoding(request, HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
         var parameters = new Parameters(match, request.uri());
         return new Accepted(principal, route.maxBodyBytes(), body -> {
             var apiRequest = new ApiRequest(principal, parameters, request.headers(), body);
@@ -82,6 +89,19 @@ final class RequestRouter {
             AUDIT_LOG.info("answered: {}, status={}", action, response.status().code());
             return response;
         });
+    }
+
+    /** A body with any other coding would be stored without being decoded. */
+    private static void requireCoding(HttpRequest request, AsciiString header, AsciiString supportedCoding) {
+        request.headers().getAll(header).stream()
+                .flatMap(value -> Stream.of(value.split(",", -1)))
+                .map(String::strip)
+                .filter(coding -> !coding.isEmpty() && !supportedCoding.contentEqualsIgnoreCase(coding))
+                .findFirst()
+                .ifPresent(coding -> {
+                    throw ApiException.ofInvalidRequest("the coding of the body is not supported: %s=%s, supported=%s"
+                            .formatted(header, coding, supportedCoding));
+                });
     }
 
     private @Nullable Principal authorizeRequest(Route route, HttpRequest request, SocketAddress clientAddress) {

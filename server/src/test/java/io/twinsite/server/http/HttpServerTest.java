@@ -95,6 +95,8 @@ class HttpServerTest {
             GET /keys/a | Sec-Fetch-Site: same-site | 403 | cross-origin
             PUT /keys/a | Content-Length: 99999999999 | 413 | body_bytes=99999999999, limit=65536
             PUT /keys/a | Content-Length: -1 | 400 | request is malformed
+            PUT /keys/a | Content-Encoding: gzip | 400 | content-encoding=gzip
+            PUT /keys/a | Content-Encoding: identity, br | 400 | content-encoding=br
             GET /large | Accept: */* | 503 | retry-after: 1
             """)
     void answersBadRequestWithProblem(String requestLine, String header, int expectedStatus, String expectedText)
@@ -102,6 +104,18 @@ class HttpServerTest {
         assertThat(exchange(formatHead(requestLine, Role.ADMIN, header, CLOSE)))
                 .startsWith("HTTP/1.1 " + expectedStatus)
                 .contains(ApiHeaders.PROBLEM_TYPE, expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gzip, chunked | 400
+            Chunked | 200
+            """)
+    void acceptsOnlyChunkedTransferCoding(String codings, int expectedStatus) throws IOException {
+        String head = formatHead(
+                "PUT /keys/a", Role.ADMIN, "Content-Encoding: Identity", "Transfer-Encoding: " + codings, CLOSE);
+
+        assertThat(exchange(head + "1\r\na\r\n0\r\n\r\n")).startsWith("HTTP/1.1 " + expectedStatus);
     }
 
     @ParameterizedTest
