@@ -38,6 +38,7 @@ import com.couchbase.client.java.kv.UpsertOptions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.Role;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.WriteResult;
 import io.twinsite.tools.api.ApiRequest;
@@ -288,6 +289,38 @@ class JavaSdkAttributeIT {
         assertThat(projection.contentAsObject()).hasToString("{\"truck\":{\"id\":7}}");
         assertThat(withExpiry.contentAsObject()).isEqualTo(JsonObject.fromJson(body));
         assertThat(withExpiry.expiryTime()).isEmpty();
+    }
+
+    @Test
+    void readsFlagsWithSignBitTogetherWithExpiry() {
+        long flags = 0x8200_0000L;
+        CLUSTER.getClient("east")
+                .fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, key)
+                        .setHeader(ApiHeaders.DOCUMENT_FLAGS, Long.toString(flags))
+                        .setBody(BODY.toString()));
+
+        var result = east.get(key, GetOptions.getOptions().withExpiry(true));
+        var lookup =
+                east.lookupIn(key, List.of(LookupInSpec.get("$document.flags").xattr()));
+
+        assertThat(result).hasFieldOrPropertyWithValue("flags", (int) flags);
+        assertThat(lookup.contentAs(0, Long.class)).isEqualTo(flags);
+    }
+
+    @Test
+    void storeSemanticsCreateParentsOfAttributePaths() {
+        for (StoreSemantics semantics : List.of(StoreSemantics.UPSERT, StoreSemantics.INSERT)) {
+            east.mutateIn(
+                    key + semantics,
+                    List.of(MutateInSpec.upsert("owner.address.city", "a").xattr(), ADD_SCAN),
+                    mutateInOptions().storeSemantics(semantics));
+
+            var result = east.lookupIn(
+                    key + semantics,
+                    List.of(LookupInSpec.get("owner.address.city").xattr()));
+            assertThat(result.contentAs(0, String.class)).isEqualTo("a");
+        }
+        assertRefused("{}", MutateInSpec.upsert("driver.name", "a").xattr(), PathNotFoundException.class);
     }
 
     @Test

@@ -31,6 +31,7 @@ final class MutateInDecoder {
         List<PathSpec> specs = PathSpec.decodeSpecs(KvOpcode.MUTATE_IN, frame.value());
         TransactionGuard.validateMutation(key, specs);
         boolean importOnly = !principal.hasPermission(Permission.WRITE);
+        boolean mayCreateDocument = storeCondition.kind() != Condition.Kind.EXISTS;
         var edits = new ArrayList<AttributeEdit>(specs.size());
         // Invariant: an edit's index is its spec's index, which a response reports to the client.
         for (int index = 0; index < specs.size(); index++) {
@@ -46,7 +47,7 @@ final class MutateInDecoder {
                 if (index > edits.size()) {
                     throw new MalformedDataException("attributes must precede paths in the body: path=" + spec.path());
                 }
-                edits.add(decodeAttributeEdit(spec));
+                edits.add(decodeAttributeEdit(spec, mayCreateDocument));
             }
         }
         int bodySpecCount = specs.size() - edits.size();
@@ -61,7 +62,6 @@ final class MutateInDecoder {
             return new Request.Write(
                     key, new Update.Delete(), condition.equals(Condition.NONE) ? Condition.EXISTS : condition);
         }
-        boolean mayCreateDocument = storeCondition.kind() != Condition.Kind.EXISTS;
         List<BodyEdit> bodyEdits = specs.stream()
                 .skip(edits.size())
                 .map(spec -> decodeBodyEdit(spec, mayCreateDocument))
@@ -106,7 +106,7 @@ final class MutateInDecoder {
         };
     }
 
-    private static AttributeEdit decodeAttributeEdit(PathSpec spec) {
+    private static AttributeEdit decodeAttributeEdit(PathSpec spec, boolean mayCreateDocument) {
         var operation = switch (spec.operation()) {
             case PathSpec.UPSERT -> AttributeEdit.Operation.UPSERT;
             case PathSpec.INSERT -> AttributeEdit.Operation.INSERT;
@@ -124,7 +124,7 @@ final class MutateInDecoder {
                 operation,
                 spec.path(),
                 spec.decodeValueText(),
-                spec.hasFlag(PathSpec.FLAG_CREATE_PARENTS),
+                mayCreateDocument || spec.hasFlag(PathSpec.FLAG_CREATE_PARENTS),
                 spec.hasFlag(PathSpec.FLAG_EXPAND_MACRO));
     }
 }

@@ -34,6 +34,10 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
     /** Overlapping paths could otherwise return the body once each. */
     private static final int MAX_RESULT_BYTES = 2 * Limits.MAX_BODY_BYTES;
 
+    private static final String FLAGS_PATH = VirtualAttributes.DOCUMENT + ".flags";
+    private static final List<String> GET_WITH_EXPIRY_PATHS =
+            List.of(VirtualAttributes.DOCUMENT + ".exptime", FLAGS_PATH, "");
+
     static PathLookup decodeLookup(KvFrame frame) {
         int documentFlags = PathOptions.readDocumentFlags(new ByteReader(frame.extras()), PathOptions.ACCESS_DELETED);
         List<PathSpec> specs = PathSpec.decodeSpecs(KvOpcode.LOOKUP_IN, frame.value());
@@ -64,7 +68,7 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
         return reply.createResponse(KvStatus.SUCCESS, PathResult.encodeResults(List.of(result)));
     }
 
-    KvFrame createResponse(ReplyFactory reply, Response.Found found, long visibleCas) {
+    KvFrame createResponse(ReplyFactory reply, Response.Found found, long visibleCas, boolean isJavaSdk) {
         boolean deleted = found.document().metadata().deleted();
         // "Not found" in answer to the queue attribute therefore also means that nothing is queued.
         boolean reportsQueue = found.queuedWriteCount() > 0 && specs.stream().anyMatch(PathLookup::isQueueSpec);
@@ -85,6 +89,11 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
                     // The Node.js SDK ignores the status of each path of a projection, and would return no fields.
                     return reply.createResponse(result.status());
                 }
+            } else if (isJavaSdk && spec.path().equals(FLAGS_PATH) && isGetWithExpiry()) {
+                // That call of the SDK parses the flags as a signed integer.
+                result = new PathResult(
+                        KvStatus.SUCCESS,
+                        ApiJson.toBytes(found.document().content().flags()));
             } else {
                 result = spec.isAttribute() ? readAttribute(spec, found) : new PathResult(KvStatus.SUCCESS, body);
             }
@@ -100,6 +109,11 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
             }
         }
         return reply.createResponse(status, visibleCas, NO_BYTES, PathResult.encodeResults(results));
+    }
+
+    private boolean isGetWithExpiry() {
+        return specs.stream().map(PathSpec::path).toList().equals(GET_WITH_EXPIRY_PATHS)
+                && specs.get(GET_WITH_EXPIRY_PATHS.indexOf(FLAGS_PATH)).operation() == PathSpec.GET;
     }
 
     private JsonLookup createBodyLookup(byte[] body) {

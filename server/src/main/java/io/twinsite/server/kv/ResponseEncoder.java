@@ -62,7 +62,9 @@ record ResponseEncoder(
             case Response.Written written -> encodeWritten(written, NO_BYTES);
             case Response.Counted counted -> encodeWritten(counted.written(), encodeCounters(counted.counters()));
             case Response.Found found ->
-                lookup == null ? encodeFound(found) : lookup.createResponse(reply, found, selectVisibleCas(found));
+                lookup == null
+                        ? encodeFound(found)
+                        : lookup.createResponse(reply, found, selectVisibleCas(found), isJavaSdk);
             case Response.Failure failure -> encodeFailure(failure);
             case Response.LockGranted lock -> encodeDocument(lock.document(), lock.token());
             case Response.Unlocked _ -> reply.createResponse(KvStatus.SUCCESS);

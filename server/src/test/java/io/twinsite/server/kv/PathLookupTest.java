@@ -42,6 +42,7 @@ final class PathLookupTest {
                 .createResponse(
                         new ReplyFactory(KvOpcode.LOOKUP_IN, 1),
                         new Response.Found(tombstone, false, queuedWriteCount),
-                        /* visibleCas= */ 1);
+                        /* visibleCas= */ 1,
+                        /* isJavaSdk= */ false);
     }
 }
