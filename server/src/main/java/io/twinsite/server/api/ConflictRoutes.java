@@ -28,10 +28,12 @@ import io.twinsite.server.shard.ShardGroup;
 import io.twinsite.shard.clock.SiteClock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -44,7 +46,11 @@ final class ConflictRoutes {
     /** Covers the age of clock samples, and the commit of a record after its detection. */
     private static final long UNTIL_MARGIN_MILLIS = 1000;
 
+    /** Applies unless the skew bound needs a longer wait. */
     private static final Duration MAX_UNTIL_WAIT = Duration.ofSeconds(15);
+
+    /** Added to twice the skew bound, which an export until the present time waits if a site's time is unknown. */
+    private static final Duration UNTIL_WAIT_MARGIN = Duration.ofSeconds(5);
 
     private final Site localSite;
     private final ShardGroup shards;
@@ -121,12 +127,13 @@ final class ConflictRoutes {
 
     private ApiResponse exportConflicts(ApiRequest request) {
         ConflictQuery query = parseQuery(request.parameters(), this::readRunningMillis, "all", "site");
-        boolean isUntilPassed = request.parameters()
+        Optional<Long> untilMillis = request.parameters()
                 .findValue("until", TimeBound::parse)
                 .filter(until -> !(until instanceof TimeBound.Age))
-                .map(until -> waitUntilPassed(until.toEpochMillis(this::readRunningMillis)))
-                .orElse(true);
+                .map(until -> until.toEpochMillis(this::readRunningMillis));
         return ApiResponse.ofJsonLines(stream -> {
+            var isUntilPassed = new AtomicBoolean(true);
+            untilMillis.ifPresent(millis -> stream.runWithPadding(() -> isUntilPassed.set(waitUntilPassed(millis))));
             var countsByBodyState = new EnumMap<ConflictRecord.BodyState, Long>(ConflictRecord.BodyState.class);
             stream.runWithPadding(() -> conflictLog.scanConflicts(query, conflicts -> {
                 synchronized (stream) {
@@ -137,7 +144,8 @@ final class ConflictRoutes {
                     stream.flush();
                 }
             }));
-            stream.writeLine(new ConflictExportLine(null, summarizeExport(query, countsByBodyState, isUntilPassed)));
+            stream.writeLine(
+                    new ConflictExportLine(null, summarizeExport(query, countsByBodyState, isUntilPassed.get())));
         });
     }
 
@@ -146,7 +154,9 @@ final class ConflictRoutes {
      * Otherwise a purge with the same bound could remove records that the export lacks.
      */
     private boolean waitUntilPassed(long untilMillis) {
-        var deadline = Deadline.fromNow(MAX_UNTIL_WAIT);
+        Duration maxWait = Collections.max(
+                List.of(MAX_UNTIL_WAIT, clockSkewBound.multipliedBy(2).plus(UNTIL_WAIT_MARGIN)));
+        var deadline = Deadline.fromNow(maxWait);
         while (true) {
             long slowerSiteMillis = readClockMillis(SiteClock::getPurgeNanos);
             // A leader dates records by its own clock, which can be behind its site's time by the bound.
@@ -157,7 +167,7 @@ final class ConflictRoutes {
             if (untilMillis <= passedMillis) {
                 return true;
             }
-            if (deadline.hasExpired() || untilMillis > passedMillis + MAX_UNTIL_WAIT.toMillis()) {
+            if (deadline.hasExpired() || untilMillis > passedMillis + maxWait.toMillis()) {
                 return false;
             }
             Blocking.sleepFor(Duration.ofMillis(untilMillis - passedMillis));
