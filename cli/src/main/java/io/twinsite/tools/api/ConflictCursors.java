@@ -36,10 +36,6 @@ public final class ConflictCursors {
         return state.cursorsBySite().putIfAbsent(site, new TreeMap<>()) == null && state.startsAtEnd();
     }
 
-    synchronized boolean hasCursor() {
-        return state.cursorsBySite().values().stream().anyMatch(cursors -> !cursors.isEmpty());
-    }
-
     synchronized void advanceCursor(ConflictFeedLine line) {
         state.cursorsBySite().computeIfAbsent(line.site(), _ -> new TreeMap<>()).put(line.partition(), line.cursor());
         isDirty = true;

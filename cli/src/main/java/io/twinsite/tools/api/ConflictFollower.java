@@ -108,12 +108,9 @@ public final class ConflictFollower {
         }
     }
 
-    // A cursor shows that the cluster has the feed. A node with an empty disk refuses it until it learns the cluster
-    // version.
-    private boolean isTemporary(ProblemCode code) {
-        return code == ProblemCode.UNAVAILABLE
-                || code == ProblemCode.OVERLOADED
-                || (code == ProblemCode.INVALID_STATE && cursors.hasCursor());
+    // A node with an empty disk refuses the feed until it learns the cluster version.
+    private static boolean isTemporary(ProblemCode code) {
+        return code == ProblemCode.UNAVAILABLE || code == ProblemCode.OVERLOADED || code == ProblemCode.INVALID_STATE;
     }
 
     /** The site's nodes may have been replaced since the last read. */

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConflictFollowerTest {
     @Test
@@ -35,9 +35,9 @@ class ConflictFollowerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, received cursor=7", "false, cluster version 1"})
+    @ValueSource(booleans = {true, false})
     @Timeout(60)
-    void waitsForEmptiedSiteOnlyIfClusterHasFeed(boolean hasCursor, String expectedMessage) throws IOException {
+    void waitsForEmptiedSite(boolean hasCursor) throws IOException {
         try (var emptyNode =
                         new FakeNode(new Problem("Conflict", 409, ProblemCode.INVALID_STATE, "cluster version 1"));
                 var rebuiltNode = new FakeNode(new ConflictFeedLine("east", 0, "7", null, null))) {
@@ -51,7 +51,7 @@ class ConflictFollowerTest {
                 throw new IllegalStateException("received cursor=" + line.cursor());
             });
 
-            assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessageContaining(expectedMessage);
+            assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessage("received cursor=7");
         }
     }
 
