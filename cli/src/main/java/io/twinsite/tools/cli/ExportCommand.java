@@ -4,6 +4,7 @@ import static io.twinsite.tools.terminal.Quantities.formatCount;
 
 import io.twinsite.files.Directories;
 import io.twinsite.model.Key;
+import io.twinsite.tools.load.ExportStream;
 import io.twinsite.tools.load.Exporter;
 import io.twinsite.tools.scan.SiteScanner;
 import io.twinsite.tools.terminal.Terminal;
@@ -51,22 +52,18 @@ final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         // System.out would hide a write error.
-        var standardOutput = new FileOutputStream(FileDescriptor.out);
-        boolean isStarted = false;
+        var standardOutput = new ExportStream(new FileOutputStream(FileDescriptor.out));
+        if (file == null) {
+            Runtime.getRuntime().addShutdownHook(new Thread(standardOutput::markIncompleteIfUnstarted));
+        }
         try (var pages =
                 scanOptions.connectToSite(clusterOptions.readClusterFile(), site.resolveSite(clusterOptions))) {
             Key prefix = keyPrefix.getPrefix();
             SiteScanner scanner = scanOptions.createScanner(pages);
-            isStarted = true;
             long documentCount = file == null
                     ? new Exporter(scanner, standardOutput).exportDocuments(prefix)
                     : exportToFile(scanner, prefix, file.toAbsolutePath());
             Terminal.printDiagnostic("Exported %s documents.".formatted(formatCount(documentCount)));
-        } finally {
-            if (!isStarted && file == null) {
-                // `load` accepts an empty input.
-                Exporter.writeIncompleteRecord(standardOutput);
-            }
         }
         return ExitCode.OK;
     }
