@@ -66,7 +66,7 @@ final class ConflictSourceFinder {
                 hashes.add(hashRecord(conflict, /* hasBody= */ false));
             }
             if (hashesByFile.stream().allMatch(known -> Arrays.binarySearch(known, hash) < 0)
-                    && purges.classifyRecord(conflict, summary.purgedRanges()) == PurgeHistory.RecordState.NOT_PURGED) {
+                    && purges.classifyRecord(conflict, summary.purgedRanges()) != PurgeHistory.RecordState.PURGED) {
                 hasNewRecord.set(true);
             }
         });

@@ -242,6 +242,14 @@ class BackupTest {
                 .containsExactly(8);
     }
 
+    @Test
+    void requiresBackupOfLostRecordsThatPrecedePurge() throws IOException {
+        assertThat(backUpConflicts(List.of(), "lost")).isEmpty();
+
+        var purge = new ConflictExportLine.PurgedRange("east", "2026-01-05T00:00:00Z", "2026-01-06T00:00:00Z", 1);
+        assertThat(backUpConflicts(List.of(purge))).containsExactly(1);
+    }
+
     /** Creates a full backup whose log declares a loss, and returns the backups that it requires. */
     private List<Integer> backUpConflicts(List<ConflictExportLine.PurgedRange> purgedRanges, String... recordIds)
             throws IOException {
