@@ -1,6 +1,7 @@
 package io.twinsite.tools.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
@@ -58,13 +59,34 @@ public record BackupCreator(
             }
             BackupFile conflictFile = directory.syncFile(id, CONFLICT_FILE_NAME);
             Directories.syncDirectory(directory.getPath(id, ""));
-            List<Integer> conflictSourceIds =
-                    new ConflictSourceFinder(directory).findSourceIds(conflictFile, conflicts);
+            List<Integer> conflictSourceIds = conflicts.complete() && continuesLastConflictLog()
+                    ? List.of()
+                    : new ConflictSourceFinder(directory).findSourceIds(conflictFile, conflicts);
             directory.writeManifest(manifest.withContents(new Manifest.Contents(
                     formatCurrentTime(), partitions, conflictFile, conflicts, missingDocuments, conflictSourceIds)));
             Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
             return id;
         }
+    }
+
+    /**
+     * Returns whether the last finished backup lacks no earlier record, and the site has not gone backward since. Sites
+     * that lost their disks together cannot declare the loss, so their log claims to be complete.
+     */
+    private boolean continuesLastConflictLog() throws IOException {
+        return directory.listIds().reversed().stream()
+                .flatMap(id -> directory.findManifest(id).stream())
+                .filter(manifest -> manifest.contents() != null)
+                .findFirst()
+                .map(last -> last.site().equals(site) && continuesConflictLog(requireNonNull(last.contents())))
+                .orElse(true);
+    }
+
+    private boolean continuesConflictLog(Manifest.Contents contents) {
+        return contents.supersedesEarlierConflictLogs()
+                && !scanner.processPartitions(
+                                "checking", partition -> contents.hasSameHistory(scanner.getSource(), partition))
+                        .contains(false);
     }
 
     private Manifest selectManifest(boolean isFull) throws IOException {

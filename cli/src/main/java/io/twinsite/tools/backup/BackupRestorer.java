@@ -65,11 +65,11 @@ public final class BackupRestorer {
         return contents.listDocumentOmissions();
     }
 
-    /** A backup that followed a site's loss or outage lacks records, so the earlier ones count too, back to a complete log. */
+    /** A backup that followed a site's loss or outage lacks records, so the earlier ones count too, back to one that lacks none. */
     public ConflictRestorer createConflictRestorer(ApiClient client) throws IOException {
         var sources = new ArrayList<>(List.of(contents));
         for (int id : directory.listIds().reversed()) {
-            if (id < manifest.id() && !sources.getLast().conflicts().complete()) {
+            if (id < manifest.id() && !sources.getLast().supersedesEarlierConflictLogs()) {
                 directory.findIntactConflictLog(id).ifPresent(sources::add);
             }
         }

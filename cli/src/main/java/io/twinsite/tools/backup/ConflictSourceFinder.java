@@ -26,9 +26,6 @@ final class ConflictSourceFinder {
 
     /** Follows the backups that {@link BackupRestorer#createConflictRestorer} reads for {@code file}. */
     List<Integer> findSourceIds(BackupFile file, ConflictExportLine.Summary summary) throws IOException {
-        if (summary.complete()) {
-            return List.of();
-        }
         var _ = addRecords(file, summary);
         var sourceIds = new ArrayList<Integer>();
         List<Integer> candidateIds = null;
@@ -45,7 +42,7 @@ final class ConflictSourceFinder {
             if (addRecords(earlier.conflictFile(), earlier.conflicts())) {
                 sourceIds.add(id);
             }
-            if (earlier.conflicts().complete()) {
+            if (earlier.supersedesEarlierConflictLogs()) {
                 break;
             }
             // Its own search has excluded all other earlier backups.

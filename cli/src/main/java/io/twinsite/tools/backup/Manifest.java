@@ -1,6 +1,7 @@
 package io.twinsite.tools.backup;
 
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.scan.PageSource;
 import io.twinsite.tools.scan.PartitionScan;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,17 @@ record Manifest(
             return partitions.stream()
                     .flatMap(partition -> partition.files().stream())
                     .toList();
+        }
+
+        /** Returns whether no earlier backup holds a conflict record that this one lacks, apart from purged ones. */
+        boolean supersedesEarlierConflictLogs() {
+            return conflicts.complete() && (conflictSourceIds == null || conflictSourceIds.isEmpty());
+        }
+
+        /** {@code source} must be the site of this backup. */
+        boolean hasSameHistory(PageSource source, int partition) {
+            return partitions.size() == source.getPartitionCount()
+                    && source.isCursorValid(partition, partitions.get(partition).cursor());
         }
 
         List<String> listDocumentOmissions() {

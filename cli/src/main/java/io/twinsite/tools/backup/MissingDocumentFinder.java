@@ -32,9 +32,10 @@ record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, Str
         KeySample keys = scanner
                 .processPartitions(
                         "comparing",
-                        partition -> reference.site().equals(site) && hasSameHistory(contents, partition)
-                                ? KeySample.EMPTY
-                                : findMissingKeys(reader, partition))
+                        partition ->
+                                reference.site().equals(site) && contents.hasSameHistory(scanner.getSource(), partition)
+                                        ? KeySample.EMPTY
+                                        : findMissingKeys(reader, partition))
                 .stream()
                 .reduce(KeySample.EMPTY, KeySample::withSample);
         // The other site's cursors say nothing about this site's history, and lag and purged deletes are normal.
@@ -54,13 +55,6 @@ record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, Str
                         manifest.contents() != null && manifest.contents().missingDocuments() == null)
                 .filter(filter)
                 .findFirst();
-    }
-
-    private boolean hasSameHistory(Manifest.Contents contents, int partition) {
-        return contents.partitions().size() == scanner.getSource().getPartitionCount()
-                && scanner.getSource()
-                        .isCursorValid(
-                                partition, contents.partitions().get(partition).cursor());
     }
 
     private KeySample findMissingKeys(BackupReader reader, int partition) throws IOException {

@@ -250,8 +250,40 @@ class BackupTest {
         assertThat(backUpConflicts(List.of(purge))).containsExactly(1);
     }
 
+    @Test
+    void requiresBackupOfRecordsThatBothSitesLost() throws IOException {
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(), "lost"))
+                .isEmpty();
+
+        site.acceptsResumedCursors = false;
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of())).containsExactly(1);
+
+        site.acceptsResumedCursors = true;
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(), "new")).containsExactly(1);
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(), "new", "lost"))
+                .as("after a restore")
+                .isEmpty();
+    }
+
+    @Test
+    void requiresNoBackupOfPurgedRecordsWithinOneHistory() throws IOException {
+        var purge = new ConflictExportLine.PurgedRange("east", "2026-01-01T00:00:00Z", "2026-01-03T00:00:00Z", 1);
+        var laterPurge = new ConflictExportLine.PurgedRange("east", purge.since(), "2026-01-04T00:00:00Z", 2);
+
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(purge), "survivor"))
+                .isEmpty();
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(laterPurge)))
+                .isEmpty();
+    }
+
     /** Creates a full backup whose log declares a loss, and returns the backups that it requires. */
     private List<Integer> backUpConflicts(List<ConflictExportLine.PurgedRange> purgedRanges, String... recordIds)
+            throws IOException {
+        return backUpConflicts(/* isLogComplete= */ false, purgedRanges, recordIds);
+    }
+
+    private List<Integer> backUpConflicts(
+            boolean isLogComplete, List<ConflictExportLine.PurgedRange> purgedRanges, String... recordIds)
             throws IOException {
         var creator = new BackupCreator(directory, new SiteScanner(site, 1), siteName, writer -> {
             for (String id : recordIds) {
@@ -259,7 +291,7 @@ class BackupTest {
                         {"conflict":{"id":"%s","lost_at":"east","detected_at":"2026-01-02T00:00:00Z","loser":{}}}
                         """, id);
             }
-            return new ConflictExportLine.Summary(false, true, recordIds.length, 0, 0, purgedRanges, List.of());
+            return new ConflictExportLine.Summary(isLogComplete, true, recordIds.length, 0, 0, purgedRanges, List.of());
         });
         return inspectBackup(creator.createBackup(/* isFull= */ true)).requiredIds();
     }
