@@ -2,6 +2,7 @@ package io.twinsite.tools.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
@@ -9,7 +10,6 @@ import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.tools.ToolException;
-import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -109,12 +109,14 @@ public record BackupDirectory(Path root) {
                 .filter(contents -> isIntact(contents.conflictFile(), /* readsContent= */ true));
     }
 
+    /** Reads values instead of lines, because a record of release 0.2.0 keeps the line breaks of its attributes. */
     void readConflicts(BackupFile file, Consumer<ConflictJson> consumer) throws IOException {
-        try (var reader = new BufferedReader(
-                new InputStreamReader(new ZstdInputStreamNoFinalizer(Files.newInputStream(getPath(file))), UTF_8))) {
-            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                ConflictJson conflict =
-                        ApiJson.fromString(line, ConflictExportLine.class).conflict();
+        try (var reader = new EscapedWhitespaceReader(new InputStreamReader(
+                        new ZstdInputStreamNoFinalizer(Files.newInputStream(getPath(file))), UTF_8));
+                MappingIterator<ConflictExportLine> values =
+                        ApiJson.MAPPER.readerFor(ConflictExportLine.class).readValues(reader)) {
+            while (values.hasNextValue()) {
+                ConflictJson conflict = values.nextValue().conflict();
                 if (conflict != null) {
                     consumer.accept(conflict);
                 }
