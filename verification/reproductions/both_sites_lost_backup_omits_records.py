@@ -30,48 +30,25 @@ def detect_bug(arguments: argparse.Namespace) -> bool:
             cluster.put_document("west-1", f"pallet-{index}", "west")
         cluster.run_command("link", "heal")
         cluster.run_command("verify")
-        require(
-            len(cluster.list_conflicts("east-1")) == RECORD_COUNT,
-            "the conflict records are missing",
-        )
+        require(len(cluster.list_conflicts("east-1")) == RECORD_COUNT, "the conflict records are missing")
         cluster.run_command("backup", "create", backup_directory)
         cluster.stop_nodes(*EAST_NODES, *WEST_NODES, signal_number=signal.SIGKILL)
         cluster.wipe_disks(*EAST_NODES, *WEST_NODES)
         cluster.start_nodes(*EAST_NODES)
         wait_until(
-            lambda: (
-                cluster.run_command(
-                    "site", "serve-empty", "east", "--yes", check=False
-                )[0]
-                == 0
-            ),
-            60,
-            "serve-empty",
+            lambda: cluster.run_command("site", "serve-empty", "east", "--yes", check=False)[0] == 0, 60, "serve-empty"
         )
         log(cluster.run_command("backup", "restore", backup_directory, "--yes")[1])
         cluster.start_nodes(*WEST_NODES)
         cluster.run_command("verify")
         wait_until(
-            lambda: all(
-                cluster.read_cluster_version(name) == 3
-                for name in EAST_NODES + WEST_NODES
-            ),
-            60,
-            "version 3",
+            lambda: all(cluster.read_cluster_version(name) == 3 for name in EAST_NODES + WEST_NODES), 60, "version 3"
         )
         if not arguments.control:
             cluster.run_command("backup", "create", backup_directory, "--full")
             log(cluster.run_command("backup", "list", backup_directory)[1])
-        log(
-            cluster.run_command(
-                "backup", "restore", backup_directory, "--conflicts-only", "--yes"
-            )[1]
-        )
-        log(
-            json.dumps(
-                cluster.fetch_json("east-1", "GET", "/v1/conflicts?limit=1")["notes"]
-            )
-        )
+        log(cluster.run_command("backup", "restore", backup_directory, "--conflicts-only", "--yes")[1])
+        log(json.dumps(cluster.fetch_json("east-1", "GET", "/v1/conflicts?limit=1")["notes"]))
         record_count = len(cluster.list_conflicts("east-1"))
         log(f"record_count={record_count}, expected={RECORD_COUNT}")
         return record_count != RECORD_COUNT

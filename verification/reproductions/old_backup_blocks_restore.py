@@ -6,7 +6,15 @@ Release 0.2.0 restores the same backup. With --control, the attribute is not ind
 import argparse
 import json
 
-from recovery_cluster import EAST_NODES, WEST_NODES, Cluster, log, require, run_scenario, wait_until
+from recovery_cluster import (
+    EAST_NODES,
+    WEST_NODES,
+    Cluster,
+    log,
+    require,
+    run_scenario,
+    wait_until,
+)
 
 
 def detect_bug(arguments: argparse.Namespace) -> bool:
