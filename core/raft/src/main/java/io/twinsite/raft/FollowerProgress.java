@@ -72,6 +72,12 @@ final class FollowerProgress {
     /** Whether a snapshot would replace state, and must therefore wait for the {@link #verification}. */
     private boolean needsVerification;
 
+    /** The index of the last snapshot that was sent in full, or 0 if the replica has caught up since. */
+    private long sentSnapshotIndex;
+
+    /** Whether the replica installed a snapshot, and a compaction removed later entries before it caught up. */
+    private boolean isSnapshotRepeated;
+
     FollowerProgress(Replica replica, Peer peer, FollowerSet followers) {
         this.replica = replica;
         this.shard = replica.shard;
@@ -332,6 +338,10 @@ final class FollowerProgress {
             window.releaseThrough(index);
             recordProgress();
         }
+        if (sentSnapshotIndex != 0 && isCaughtUp()) {
+            sentSnapshotIndex = 0;
+            isSnapshotRepeated = false;
+        }
     }
 
     private void onRejected(AppendRejected rejected) {
@@ -343,6 +353,7 @@ final class FollowerProgress {
         matchIndex = Math.clamp(possibleMatch, 0, matchIndex);
         startProbing(possibleMatch + 1);
         if (possibleMatch < log.getBaseIndex()) {
+            isSnapshotRepeated = sentSnapshotIndex != 0 && rejected.hint().index() >= sentSnapshotIndex;
             startSnapshot(rejected.hint().index() > 0);
         }
     }
@@ -399,9 +410,12 @@ final class FollowerProgress {
     private void sendSnapshot() {
         if (snapshot == null) {
             if (!needsVerification && SnapshotSender.canStart(replica)) {
-                snapshot = new SnapshotSender(replica, peer);
+                // At the same rate, the next compaction would overtake a repeated snapshot too.
+                snapshot = new SnapshotSender(
+                        replica, peer, isSnapshotRepeated ? shard.repeatedSnapshotBytes : shard.snapshotBytes);
             }
         } else if (snapshot.isComplete() || snapshot.isStalled()) {
+            sentSnapshotIndex = snapshot.isComplete() ? snapshot.snapshotIndex : sentSnapshotIndex;
             startProbing(snapshot.snapshotIndex + 1);
         } else {
             snapshot.sendPending();

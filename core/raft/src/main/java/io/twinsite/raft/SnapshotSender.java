@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.raft.Message.SnapshotChunk;
 import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
+import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.WorkClass;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ final class SnapshotSender {
     private final Replica replica;
     private final RaftContext shard;
     private final Peer peer;
+    private final Budget byteBudget;
     private final SnapshotExport source;
     private @Nullable Message unacknowledgedMessage;
     private long sentChunkCount;
@@ -21,10 +23,11 @@ final class SnapshotSender {
     private long retryMillis;
     private long stallMillis;
 
-    SnapshotSender(Replica replica, Peer peer) {
+    SnapshotSender(Replica replica, Peer peer, Budget byteBudget) {
         this.replica = replica;
         this.shard = replica.shard;
         this.peer = peer;
+        this.byteBudget = byteBudget;
         this.snapshotId = shard.createSnapshotId();
         this.snapshotIndex = replica.stateMachine.getAppliedIndex();
         this.source = replica.stateMachine.exportSnapshot();
@@ -64,12 +67,12 @@ final class SnapshotSender {
         if (unacknowledgedMessage != null) {
             // A chunk may hold a document of any size, so the repetitions of all exports must not share one frame.
             if (shard.getNowMillis() >= retryMillis
-                    && (unacknowledgedMessage instanceof SnapshotOffer || shard.snapshotBytes.isAvailable())) {
+                    && (unacknowledgedMessage instanceof SnapshotOffer || byteBudget.isAvailable())) {
                 transmitMessage(unacknowledgedMessage);
             }
         } else if (!isExhausted
                 && !hasExportFailed
-                && shard.snapshotBytes.isAvailable()
+                && byteBudget.isAvailable()
                 && replica.log.requestSlice(WorkClass.CATCH_UP)
                 && !isAwaitingLoad()) {
             byte[] chunk = replica.readChunk(source, shard.settings.snapshotChunkBytes());
@@ -106,7 +109,7 @@ final class SnapshotSender {
                 : shard.settings.electionTimeoutMillis();
         retryMillis = shard.getNowMillis() + intervalMillis;
         if (message instanceof SnapshotChunk chunk) {
-            shard.snapshotBytes.acquire(chunk.data().length);
+            byteBudget.acquire(chunk.data().length);
         }
         replica.send(peer, message);
     }
