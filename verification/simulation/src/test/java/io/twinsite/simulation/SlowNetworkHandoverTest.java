@@ -8,6 +8,9 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.shard.health.HealthReason;
 import io.twinsite.simulation.fault.Degradation;
 import io.twinsite.simulation.fault.DegradationFaults;
+import io.twinsite.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -20,14 +23,28 @@ class SlowNetworkHandoverTest {
 
     @Test
     void handsOverAlthoughLargeEntryOutlastsTransferTimeout() {
+        checkHandover(52, Runnable::run);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)health: a partition has no healthy leader.*")
+    void handsOverInTimeIfLargeEntryStartsJustBeforeTransfer() {
+        long delayNanos = Duration.ofMillis(1_700).toNanos();
+
+        checkHandover(40, write -> scenario.getCluster().getScheduler().scheduleAfter(delayNanos, write));
+    }
+
+    /** {@code writeExecutor} gets the write when the fault starts. */
+    private void checkHandover(int fragmentCount, Executor writeExecutor) {
         var cluster = scenario.getCluster();
         cluster.getScheduler().runFor(DegradationTrial.PREPARATION_TIME);
-        byte[] body = new byte[52 * FRAGMENT_BYTES];
+        byte[] body = new byte[fragmentCount * FRAGMENT_BYTES];
         cluster.getScheduler().getRandom().nextBytes(body);
         var request = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, body), Condition.NONE);
         var leader =
                 cluster.findLeader(cluster.getGroup(Site.EAST, request.key())).orElseThrow();
-        leader.process().deliverInput(leader.group().partition(), shard -> shard.submitRequest(request, _ -> {}));
+        writeExecutor.execute(() -> leader.process()
+                .deliverInput(leader.group().partition(), shard -> shard.submitRequest(request, _ -> {})));
 
         var trial =
                 new DegradationTrial(cluster, cluster.getScheduler()::runFor, leader.node(), HealthReason.SLOW_NETWORK);
