@@ -121,7 +121,8 @@ public final class Simulation {
             runFor(DegradationTrial.PREPARATION_TIME);
         }
         if (isPlanned) {
-            waitUntilQuiescent();
+            // A burst's clients renew their locks until stopRequests, so the cluster might never become quiescent.
+            workload.runWithoutBurst(this::waitUntilQuiescent);
             invariants.checkPlannedHandovers();
             workload.enableRetries();
         }

@@ -49,7 +49,8 @@ final class RecoveryRecords implements Invariant {
 
     @Override
     public void onEntriesApplied(Replica replica) {
-        if (history.isIntact(replica.group()) || history.isLatestDisaster(Disaster.Kind.PARTIAL)) {
+        // A write from after a partial disaster can still be in transit at the next wipe or restore.
+        if (history.isIntact(replica.group())) {
             return;
         }
         if (replica.hasDiscardedState()) {

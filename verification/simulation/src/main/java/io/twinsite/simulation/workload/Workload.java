@@ -48,6 +48,8 @@ public final class Workload {
     private int bodyCount;
     private int remainingProbeCount;
     private boolean isStopped;
+    private boolean isBurstSuspended;
+    private @Nullable Runnable dueBurst;
 
     public Workload(SimulatedCluster cluster, OperationListener listener) {
         scheduler = cluster.getScheduler();
@@ -79,8 +81,19 @@ public final class Workload {
     public void scheduleBurst(Profile profile) {
         switch (profile) {
             case LIGHT -> {}
-            case OVERLOAD -> scheduler.scheduleWithin(MAX_BURST_DELAY, this::startFlood);
-            case LARGE_BODIES -> scheduler.scheduleWithin(MAX_BURST_DELAY, this::sendLargeWrites);
+            case OVERLOAD -> scheduler.scheduleWithin(MAX_BURST_DELAY, () -> startBurst(this::startFlood));
+            case LARGE_BODIES -> scheduler.scheduleWithin(MAX_BURST_DELAY, () -> startBurst(this::sendLargeWrites));
+        }
+    }
+
+    /** Runs {@code action}. A burst that becomes due meanwhile starts when it returns. */
+    public void runWithoutBurst(Runnable action) {
+        isBurstSuspended = true;
+        action.run();
+        isBurstSuspended = false;
+        if (dueBurst != null) {
+            scheduler.scheduleAfter(0, dueBurst);
+            dueBurst = null;
         }
     }
 
@@ -123,6 +136,14 @@ public final class Workload {
                         .toList()
                         .isEmpty()
                 && remainingProbeCount == 0;
+    }
+
+    private void startBurst(Runnable burst) {
+        if (isBurstSuspended) {
+            dueBurst = burst;
+        } else {
+            burst.run();
+        }
     }
 
     private void startFlood() {
