@@ -16,9 +16,16 @@ Tests: `ImporterIT.importerFromNowImportsItsShareOfWritesDuringFailover`,
 A client without `kinds` still missed changes, and waited at an isolated node. It now gets `start` lines too. They have a null
 `key` and no `version`, like the `lost` lines that release 0.2.0 documents.
 
-Still open for a client that lists kinds without `start`, as the released importer does, which fails on any other line. Until it
-has had a line, its second request equals a new client's first, so only a line can fix it. Putting all partitions' cursors into one
-line's `cursor` would cover the later time, but each line of that partition would need about 15 KB.
+## Clients that list kinds without `start`
 
-Tests: `ChangeFeedIT.deliversWriteBetweenTwoRequestsFromNow`, `clientLeavesNodeThatIsCutOff`;
-`deliversWriteBetweenTwoRequestsFromNowIfKindsOmitsStart` is expected to fail.
+The released importer is one, and fails on any other line. From cluster version 3, the cursor of such a client's first line embeds
+the cursors of the other partitions. A client keeps only a partition's last cursor, so that partition's later lines repeat each one
+until its own partition has had a line. The response can then be truncated at an isolated node too. It costs about 15 KB per line of
+one partition while 1,023 others are idle.
+
+**No fix is possible before the first line.** Client A starts at `now`, gets no line and disconnects. A document is written. In one
+history A reconnects, and in the other a new client B starts. Both send the same bytes, but A must get the write and B must not.
+Only a line could distinguish them, and A has asked for none. The same holds for a request that omits the embedding cursor.
+
+Tests: `ChangeFeedIT.deliversWriteBetweenTwoRequestsFromNow`, `resumesAllPartitionsFromLastLineOfOneIfKindsOmitsStart`,
+`clientLeavesNodeThatIsCutOff`; `deliversWriteBetweenTwoRequestsFromNowIfKindsOmitsStart` is expected to fail.

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.Problem;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
 /** Requests and assertions that the HTTP tests share. */
@@ -42,5 +47,14 @@ final class ApiAssertions {
         keys.forEach(key -> cluster.putDocument("west", key, winnerBody));
         cluster.getLink().healLink();
         cluster.assertSitesIdentical();
+    }
+
+    static HttpRequest createRawRequest(ClusterFile cluster, String nodeName, String path) {
+        URI node = cluster.getNode(NodeName.parse(nodeName)).httpUrl();
+        String credentials =
+                Base64.getEncoder().encodeToString((cluster.username() + ":" + cluster.password()).getBytes(UTF_8));
+        return HttpRequest.newBuilder(node.resolve(path))
+                .header("Authorization", "Basic " + credentials)
+                .build();
     }
 }

@@ -1,12 +1,14 @@
 package io.twinsite.distribution.http;
 
 import static io.twinsite.distribution.http.ApiAssertions.assertProblem;
+import static io.twinsite.distribution.http.ApiAssertions.createRawRequest;
 import static io.twinsite.distribution.http.ApiAssertions.fetchLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ChangeJson.Kind;
@@ -15,6 +17,8 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -56,19 +60,10 @@ class ChangeFeedIT {
         var following = CompletableFuture.supplyAsync(
                 () -> client.streamLines(request, firstLine::complete), Thread::startVirtualThread);
         assertThat(firstLine).succeedsWithin(Conditions.TIMEOUT);
-        var lineWithoutCursors = new CompletableFuture<String>();
-        var followingFromNow = CompletableFuture.supplyAsync(
-                () -> client.streamLines(
-                        ApiRequest.get(ApiPaths.CHANGES)
-                                .setParameter("follow", true)
-                                .setParameter("kinds", "put")
-                                .setParameter("cursor", "now"),
-                        lineWithoutCursors::complete),
-                Thread::startVirtualThread);
-        Conditions.waitUntil("the response from now is open", () -> {
-            CLUSTER.putDocument("east", "earlier", "{}");
-            return lineWithoutCursors.isDone();
-        });
+        var followingFromNow = followPutsFromNow(new CompletableFuture<>());
+        var rawClient =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        var followingWithoutLines = followImportsFromNow(rawClient);
 
         var startLine = new CompletableFuture<String>();
         var defaultRequest =
@@ -80,7 +75,7 @@ class ChangeFeedIT {
         client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS)
                 .setJsonBody(new NodeFaults(0, 0, List.of("east-2", "east-3"), false)));
         try (var siteClient = ApiClient.forSite(CLUSTER.getClusterFile(), "east")) {
-            for (var response : List.of(following, followingWithStartLines)) {
+            for (var response : List.of(following, followingFromNow, followingWithStartLines)) {
                 assertThat(response)
                         .failsWithin(Conditions.TIMEOUT)
                         .withThrowableOfType(ExecutionException.class)
@@ -88,10 +83,11 @@ class ChangeFeedIT {
             }
             assertThat(fetchLines(siteClient, ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class))
                     .isNotEmpty();
-            assertThat(followingFromNow)
+            assertThat(followingWithoutLines)
                     .as("a response that its client cannot resume")
                     .isNotDone();
         } finally {
+            rawClient.shutdownNow();
             client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS).setJsonBody(NodeFaults.NONE));
             CLUSTER.waitUntilHealthy();
         }
@@ -117,6 +113,22 @@ class ChangeFeedIT {
         assertThat(readWriteBetweenRequests(ApiRequest.get(ApiPaths.CHANGES).setParameter("kinds", "put")))
                 .as("keys without start lines")
                 .containsExactly("between");
+    }
+
+    @Test
+    void resumesAllPartitionsFromLastLineOfOneIfKindsOmitsStart() {
+        var firstLine = new CompletableFuture<String>();
+        var _ = followPutsFromNow(firstLine);
+        ChangeJson first = ApiJson.fromString(firstLine.join(), ChangeJson.class);
+        cursors.clear();
+        cursors.put(first.partition(), first.cursor());
+
+        CLUSTER.putDocument("east", "earlier", "{}");
+        assertThat(resumePutsFromNow()).containsOnly("earlier");
+        for (int index = 0; index < 20; index++) {
+            CLUSTER.putDocument("east", "missed-" + index, "{}");
+            assertThat(resumePutsFromNow()).containsExactly("missed-" + index);
+        }
     }
 
     @Test
@@ -159,7 +171,15 @@ class ChangeFeedIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"partitions,16", "partitions,3-1", "kinds,update", "cursor,latest", "cursor,1.x", "follow,maybe"})
+    @CsvSource({
+        "partitions,16",
+        "partitions,3-1",
+        "kinds,update",
+        "cursor,latest",
+        "cursor,1.x",
+        "cursor,'now,1.0~x'",
+        "follow,maybe"
+    })
     void refusesInvalidParameter(String name, String value) {
         assertProblem(client, ApiRequest.get(ApiPaths.CHANGES).setParameter(name, value), ProblemCode.INVALID_REQUEST);
     }
@@ -175,8 +195,42 @@ class ChangeFeedIT {
                 .toList();
     }
 
+    /** Writes the key {@code earlier} until {@code firstLine} is complete, and returns the open response. */
+    private CompletableFuture<?> followPutsFromNow(CompletableFuture<String> firstLine) {
+        var request = ApiRequest.get(ApiPaths.CHANGES)
+                .setParameter("follow", true)
+                .setParameter("kinds", "put")
+                .setParameter("cursor", "now");
+        var response = CompletableFuture.supplyAsync(
+                () -> client.streamLines(request, firstLine::complete), Thread::startVirtualThread);
+        Conditions.waitUntil("the response from now is open", () -> {
+            CLUSTER.putDocument("east", "earlier", "{}");
+            return firstLine.isDone();
+        });
+        return response;
+    }
+
+    /** Returns an open response that gets no line. The JDK's client shows when its headers have arrived. */
+    private static CompletableFuture<?> followImportsFromNow(HttpClient rawClient) {
+        var request = createRawRequest(
+                CLUSTER.getClusterFile(), "east-1", ApiPaths.CHANGES + "?follow=true&kinds=import&cursor=now");
+        var lines = rawClient.sendAsync(request, BodyHandlers.ofLines()).join().body();
+        return CompletableFuture.supplyAsync(lines::toList, Thread::startVirtualThread);
+    }
+
+    private List<String> resumePutsFromNow() {
+        var request = ApiRequest.get(ApiPaths.CHANGES)
+                .setParameter("kinds", "put")
+                .setParameter("cursor", "now," + String.join(",", cursors.values()));
+        return readChanges(request).stream().map(ChangeJson::key).toList();
+    }
+
     private List<ChangeJson> readChanges(String kinds) {
-        List<ChangeJson> changes = fetchLines(client, createRequest(kinds), ChangeJson.class);
+        return readChanges(createRequest(kinds));
+    }
+
+    private List<ChangeJson> readChanges(ApiRequest request) {
+        List<ChangeJson> changes = fetchLines(client, request, ChangeJson.class);
         changes.forEach(change -> cursors.put(change.partition(), change.cursor()));
         return changes;
     }

@@ -22,7 +22,6 @@ import io.twinsite.protocol.http.PurgeResult;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -435,13 +434,7 @@ class ConflictApiIT {
     }
 
     private static HttpRequest createWestRequest(String path) {
-        var cluster = CLUSTER.getClusterFile();
-        URI node = cluster.getNode(NodeName.parse("west-1")).httpUrl();
-        String credentials =
-                Base64.getEncoder().encodeToString((cluster.username() + ":" + cluster.password()).getBytes(UTF_8));
-        return HttpRequest.newBuilder(node.resolve(path))
-                .header("Authorization", "Basic " + credentials)
-                .build();
+        return ApiAssertions.createRawRequest(CLUSTER.getClusterFile(), "west-1", path);
     }
 
     private List<ConflictExportLine> exportConflicts(Map<String, String> filter) {

@@ -73,7 +73,10 @@ public final class ChangeFeedRoutes {
     }
 
     private ApiResponse streamChanges(ApiRequest apiRequest) {
-        return streamFeed(apiRequest, changeBudget, request -> new DocumentFeed(reader, request));
+        return streamFeed(
+                apiRequest,
+                changeBudget,
+                request -> new DocumentFeed(reader, request, services.storage().getClusterVersion()));
     }
 
     private ApiResponse streamConflicts(ApiRequest apiRequest) {

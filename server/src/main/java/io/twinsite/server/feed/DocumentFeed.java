@@ -1,5 +1,6 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
@@ -9,10 +10,8 @@ import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +23,12 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     private final FeedReader reader;
     private final FeedRequest request;
-    private final ChangeEncoder encoder = new ChangeEncoder();
-    private final Set<Integer> partitionsWithoutCursor = new HashSet<>();
+    private final EmbeddedCursors embeddedCursors;
+    private final ChangeEncoder encoder;
 
-    DocumentFeed(FeedReader reader, FeedRequest request) {
+    DocumentFeed(FeedReader reader, FeedRequest request, ClusterVersion clusterVersion) {
+        this.embeddedCursors = new EmbeddedCursors(request.embeddedCursors(), clusterVersion);
+        this.encoder = new ChangeEncoder(embeddedCursors);
         this.reader = reader;
         this.request = request;
     }
@@ -69,7 +70,7 @@ final class DocumentFeed implements Feed<ChangePage> {
                 encoder.writeStart(stream.getGenerator(), partition, page.nextCursor());
                 stream.endLine();
             } else {
-                partitionsWithoutCursor.add(partition);
+                embeddedCursors.addStartCursor(partition, page.nextCursor());
             }
             return;
         }
@@ -90,7 +91,6 @@ final class DocumentFeed implements Feed<ChangePage> {
             if (isRequested(change)) {
                 ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
                 encoder.writeChange(stream.getGenerator(), partition, cursor, change);
-                partitionsWithoutCursor.remove(partition);
                 stream.endLine();
             }
         }
@@ -98,7 +98,7 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     @Override
     public boolean isResumable() {
-        return partitionsWithoutCursor.isEmpty();
+        return !embeddedCursors.hasUnsentCursors();
     }
 
     private boolean isRequested(Change change) {

@@ -6,10 +6,12 @@ import io.twinsite.protocol.config.IndexLists;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.Parameters;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitions null for the partitions that this node leads
  * @param includesStartLines whether {@code kinds} is absent or lists {@code start}
+ * @param cursors includes the embedded cursors of the partitions that have none of their own
+ * @param embeddedCursors those embedded cursors, by the partition whose cursor held them; empty unless {@code startsNow}
  * @param startsNow whether a partition without a cursor starts at its end instead of its beginning
  * @param heartbeat the interval between empty lines; zero for none
  */
@@ -29,6 +33,7 @@ record FeedRequest(
         Set<Change.Kind> kinds,
         boolean includesStartLines,
         Map<Integer, ChangeCursor> cursors,
+        Map<Integer, Map<Integer, ChangeCursor>> embeddedCursors,
         boolean startsNow,
         boolean follow,
         Duration heartbeat) {
@@ -42,6 +47,21 @@ record FeedRequest(
                 parameters.findValue("partitions", Function.identity()).orElse("0-" + (partitionCount - 1));
         List<String> cursors =
                 parameters.findValue("cursor", FeedRequest::splitList).orElse(List.of());
+        Map<Integer, ChangeCursor> resumeCursors = parseCursors(
+                cursors.stream()
+                        .map(text -> text.split(EmbeddedCursors.SEPARATOR, 2)[0])
+                        .toList(),
+                partitionCount);
+        // Without "now", omitting a partition's cursor selects its beginning.
+        Map<Integer, Map<Integer, ChangeCursor>> embeddedCursors = cursors.contains(NOW)
+                ? parseEmbeddedCursors(cursors, resumeCursors.keySet(), partitionCount)
+                : Map.of();
+        embeddedCursors.values().stream()
+                .flatMap(embedded -> embedded.entrySet().stream())
+                .forEach(entry -> resumeCursors.merge(
+                        entry.getKey(),
+                        entry.getValue(),
+                        BinaryOperator.minBy(Comparator.comparingLong(ChangeCursor::sequence))));
         return new FeedRequest(
                 partitions.equals(LED_PARTITIONS) ? null : parsePartitions(partitions, partitionCount),
                 parameters.findValue("kinds", FeedRequest::parseKinds).orElse(Set.of(Change.Kind.values())),
@@ -49,7 +69,8 @@ record FeedRequest(
                         .findValue("kinds", FeedRequest::splitList)
                         .map(kinds -> kinds.contains(START_KIND))
                         .orElse(true),
-                parseCursors(cursors, partitionCount),
+                resumeCursors,
+                embeddedCursors,
                 cursors.contains(NOW),
                 parameters.getFlag("follow"),
                 parameters.getDuration("heartbeat", Duration.ZERO, Duration.ofHours(1)));
@@ -80,6 +101,22 @@ record FeedRequest(
             }
         }
         return cursors;
+    }
+
+    private static Map<Integer, Map<Integer, ChangeCursor>> parseEmbeddedCursors(
+            List<String> texts, Set<Integer> partitionsWithCursor, int partitionCount) {
+        var embeddedCursors = new HashMap<Integer, Map<Integer, ChangeCursor>>();
+        for (String text : texts) {
+            List<String> parts = List.of(text.split(EmbeddedCursors.SEPARATOR, -1));
+            var embedded = parseCursors(parts.subList(1, parts.size()), partitionCount);
+            embedded.keySet().removeIf(partitionsWithCursor::contains);
+            // A later cursor of the same partition replaces an earlier one, with the cursors that it embeds.
+            parseCursors(parts.subList(0, 1), partitionCount)
+                    .keySet()
+                    .forEach(partition -> embeddedCursors.put(partition, embedded));
+        }
+        embeddedCursors.values().removeIf(Map::isEmpty);
+        return embeddedCursors;
     }
 
     private static Set<Change.Kind> parseKinds(String text) {
