@@ -25,6 +25,7 @@ final class KvRouter {
 
     private final EventLoop eventLoop;
     private final ClusterFile cluster;
+    private final int[] extraFeatures;
     private final @Nullable SslContext tls;
     private final Map<Address, Node> nodes = new LinkedHashMap<>();
     private volatile ClusterMap clusterMap = new ClusterMap(MapRevision.NONE, false, List.of(), List.of(), new int[0]);
@@ -32,7 +33,8 @@ final class KvRouter {
     private List<Node> mappedNodes = List.of();
     private byte[] lastMapJson = {};
 
-    KvRouter(EventLoop eventLoop, ClusterFile cluster, String site) {
+    KvRouter(EventLoop eventLoop, ClusterFile cluster, String site, int[] extraFeatures) {
+        this.extraFeatures = extraFeatures;
         this.eventLoop = eventLoop;
         this.cluster = cluster;
         Path caFile = cluster.caFile();
@@ -142,7 +144,7 @@ final class KvRouter {
                     eventLoop, address, tls, push -> offerClusterMap(push.value()), KvRouter.this::scheduleFlush);
             connection = newConnection;
             isAuthenticated = false;
-            return KvSession.performHandshake(newConnection, cluster)
+            return KvSession.performHandshake(newConnection, cluster, extraFeatures)
                     .thenAccept(mapJson -> {
                         offerClusterMap(mapJson);
                         isAuthenticated = true;

@@ -46,7 +46,9 @@ final class ContentRoutes {
                 content,
                 () -> documents.inspectKey(services.self().site(), key).found(),
                 services.storage().getClusterVersion());
-        return StoreResponses.executeWrite(documents, request, new Request.Write(key, update, condition), true);
+        var write =
+                new Request.Write(key, update, condition).withBackdating(DocumentHeaders.prefersBackdating(request));
+        return StoreResponses.executeWrite(documents, request, write, true);
     }
 
     private static Content decodeContent(byte[] body) {

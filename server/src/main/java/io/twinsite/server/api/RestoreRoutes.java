@@ -100,13 +100,15 @@ final class RestoreRoutes {
         var replaced = current == null ? null : JsonViews.toWinnerJson(metadata.version(), metadata.vector(), content);
         boolean isInLog =
                 metadata.version().equals(conflict.winnerVersion()) && content.equals(conflict.winnerContent());
-        if (!request.parameters().getFlag("ignore_other_site")) {
+        boolean checksOtherSite = !request.parameters().getFlag("ignore_other_site");
+        if (checksOtherSite) {
             requireNoWriteInTransit(id.key(), metadata.version());
         }
         return runWithReservation(content.content().getSizeBytes(), () -> {
             var written = request.parameters().getFlag("dry_run")
                     ? new Response.Written(metadata.version(), metadata.cas(), metadata.vector())
-                    : StoreResponses.requireWritten(documents.executeRequest(write), true);
+                    : StoreResponses.requireWritten(
+                            documents.executeRequest(write.withBackdating(checksOtherSite)), true);
             return ApiResponse.ofJson(new ConflictRestoreResult(
                             VersionJson.fromVersion(written.version()), written.cas(), replaced, isInLog))
                     .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(written.cas()));
@@ -129,7 +131,7 @@ final class RestoreRoutes {
         }
     }
 
-    // The restore is the newest write, so it would also replace one that the operator could not see at this site.
+    // Backdating protects only recent writes, and the restore would replace an older one that this site has not seen.
     private void requireNoWriteInTransit(Key key, Version localVersion) {
         String otherSite = localSite.getPeer().getName();
         DocumentGateway.KeyState remote;

@@ -33,7 +33,8 @@ final class KvSession {
             KvFeature.SYNCHRONOUS_REPLICATION,
             KvFeature.VIRTUAL_ATTRIBUTES,
             KvFeature.REVISION_PUSH,
-            KvFeature.VERSION_VECTORS);
+            KvFeature.VERSION_VECTORS,
+            KvFeature.BACKDATED_WRITES);
 
     private final Authenticator authenticator;
     private final boolean tls;
