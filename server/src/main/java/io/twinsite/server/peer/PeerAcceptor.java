@@ -54,7 +54,8 @@ public final class PeerAcceptor extends ChannelInitializer<Channel> {
                             .getEventLoop()
                             .register(channel)
                             .addListener(registration -> {
-                                if (registration.isSuccess()) {
+                                // A channel that has closed meanwhile has lost its handlers.
+                                if (registration.isSuccess() && channel.isOpen()) {
                                     channel.pipeline().remove(this);
                                     peerChannel.acceptChannel(channel);
                                     // SslHandler flushes its reply to a ClientHello only on the read-complete event.
