@@ -35,7 +35,7 @@ class StoppedExportIT {
 
     private void assertLoadRejectsOutput(Consumer<Process> signalSender) throws IOException, InterruptedException {
         Path exportFile = directory.resolve("stopped.jsonl");
-        try (var node = new ServerSocket(0, 0, InetAddress.getByName(Address.LOOPBACK_HOST))) {
+        try (var node = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             node.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
             ProcessBuilder command = Commands.createTwinsiteCommand(
                     "export", "--url=http://" + new Address(Address.LOOPBACK_HOST, node.getLocalPort()));

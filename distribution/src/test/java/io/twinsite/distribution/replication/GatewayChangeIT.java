@@ -81,7 +81,7 @@ class GatewayChangeIT {
 
     /** Returns the address of a new TCP proxy for {@code target}. */
     private Address startRoute(Address target) throws IOException {
-        var listener = new ServerSocket(0, 0, InetAddress.getByName(Address.LOOPBACK_HOST));
+        var listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
         listeners.add(listener);
         Thread.startVirtualThread(() -> {
             try {
@@ -98,7 +98,7 @@ class GatewayChangeIT {
 
     private void forwardConnection(Socket client, Address target) {
         try (client;
-                var server = new Socket(target.host(), target.port())) {
+                var server = new Socket(target.toSocketAddress().getAddress(), target.port())) {
             byte[] preamble = client.getInputStream().readNBytes(PREAMBLE_BYTES);
             if (preamble.length == PREAMBLE_BYTES && preamble[PREAMBLE_BYTES - 1] != 0) {
                 shardSockets.add(client);
