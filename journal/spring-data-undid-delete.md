@@ -8,6 +8,14 @@
 
 **Fix.** A `get` of the Java SDK and, after a second independent test, its projection report `0x7FFFFFFFFFFFFFFF` for a locked body that has Spring Data's type key `_class`. The whole body is searched, because a third test showed that the Java SDK's own rewrite moves that key. A write with that CAS is treated as one with the sentinel.
 
-**Still open.** A document without `_class` keeps the sentinel. Spring Data sends the same handshake, `get` and `insert` as any other Java program, so the server cannot tell them apart, and programs may compare a CAS with the documented value. Refusing the insert would be a wrong answer for an absent document.
+**No fix is possible without `_class`** while a locked document reports the documented sentinel. Spring Data 6.2.0 sets no user agent, and reads
+with the SDK's plain `get`. The server can act at two requests:
+
+| Request | Two histories with the same bytes |
+|---|---|
+| The `get` | A plain Java program must receive `0xFFFFFFFFFFFFFFFF`, and Spring Data a positive CAS |
+| The `insert` after the holder's delete | The `save` of the stale entity must fail, and that of a new entity with the same fields must succeed. The version is not part of the body |
+
+A positive CAS for every Java client would close it, but break each program that tests for the sentinel, as `JavaSdkIT` does.
 
 **Tests.** `ApplicationCompatibilityIT.springDataSavesNoEntityThatItReadUnderAnotherLock`, `LockedCasTest`. Its `reportsCasThatSpringDataTakesForExistingDocument` is expected to fail.
