@@ -32,4 +32,4 @@ west can issue lies between, so no dating helps. A restored delete is not backda
 early. The loser is logged in both cases, and a backup restore stops and names it.
 
 Tests: `ConflictApiIT.restoreRefusesWhileOtherSiteMayHaveNewerWrite`, `BackupIT`, `BackdatedWriteTest`, whose
-`losesToEarlierWriteOfDocumentDatedInFuture` is expected to fail, and `SalvageReinsertionTest.reinsertsBackdatedWrite`.
+`losesToEarlierWriteOfDocumentDatedInFuture` is expected to fail.
