@@ -2,12 +2,14 @@ package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.replication.PartitionHost.Backup;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,30 @@ class RestoredSiteTest {
         assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
         assertThat(restored.getQueries().getConflictLogLossMillis()).isPositive();
         assertThat(intact.getQueries().getConflictLogLossMillis()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "RECOVERY old")
+    void recordsNoRetainedVersionIfBackupIsFromClusterVersion1() {
+        assertThat(overwriteRetainedVersion(ClusterVersion.V1)).isEmpty();
+    }
+
+    @Test
+    void recordsNoRetainedVersionIfBackupIsFromClusterVersion2() {
+        assertThat(overwriteRetainedVersion(ClusterVersion.V2)).isEmpty();
+    }
+
+    /** Returns the conflict records. */
+    private List<String> overwriteRetainedVersion(int backupClusterVersion) {
+        restored.initialClusterVersion = backupClusterVersion;
+        restored.wipeDisks();
+        pair.waitUntilConverged();
+        restored.writeDocument("retained", "old");
+        restoreWithLinkCut(/* isOwnWriteForgotten= */ true);
+        restored.writeDocument("retained", "new");
+        restored.activateLatestVersion();
+        pair.waitUntilConverged();
+        return pair.describeConflicts();
     }
 
     @ParameterizedTest
