@@ -126,6 +126,9 @@ final class NodeServer {
                 runners.stream().map(ShardRunner::getEventLoop).toList();
         var gateways = Gateways.createGateways(services);
         var kvInitializer = new KvChannelInitializer(services, gateways.verdicts(), shardLoops);
+        services.shards()
+                .updateAllShards(shard -> shard.setUnsentResponseCheck(kvInitializer::hasUnsentResponses))
+                .join();
         kvPort.acceptConnections(shardLoops, kvInitializer);
         var httpInitializer = HttpApi.createChannelInitializer(services, gateways, membership);
         httpPort.acceptConnections(List.of(Sockets.createEventLoop("http")), httpInitializer);

@@ -47,7 +47,7 @@ record ConnectionGuide(ClusterFile cluster, Path directory) {
     private String formatJavaExample() {
         Path caFile = cluster.caFile();
         String connectionString = cluster.sites().getFirst().connectionString()
-                + "?timeout.kvTimeout=%ds".formatted(KV_TIMEOUT.toSeconds())
+                + "?timeout.kvTimeout=%1$ds&timeout.kvDurableTimeout=%1$ds".formatted(KV_TIMEOUT.toSeconds())
                 + (caFile == null ? "" : "&security.trustCertificate=" + caFile);
         return """
                 Java (com.couchbase.client:java-client):
@@ -62,7 +62,7 @@ record ConnectionGuide(ClusterFile cluster, Path directory) {
         return """
                 Node.js (couchbase), whose connection string takes no =kv or =manager labels:
                   const cluster = await couchbase.connect(%s,
-                      { username: "%s", password: process.env.TWINSITE_PASSWORD, timeouts: { kvTimeout: %d }%s });
+                      { username: "%s", password: process.env.TWINSITE_PASSWORD, timeouts: { kvTimeout: %d, kvDurableTimeout: %<d }%s });
                   await cluster.bucket("%s").defaultCollection().upsert("pallet-7", { dock: 3 });
                 """.formatted(
                 Terminal.formatJson(cluster.sites().getFirst().formatUnlabeledConnectionString()),

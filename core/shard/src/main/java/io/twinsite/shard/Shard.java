@@ -98,6 +98,7 @@ public final class Shard implements AutoCloseable {
     private final HandoverLeases handoverLeases;
     private final SalvageStore salvageStore;
     private IntFunction<List<Integer>> holderFinder = _ -> List.of();
+    private BooleanSupplier hasUnsentResponses = () -> false;
     private boolean isDrained;
 
     public Shard(int shardIndex, ShardSettings settings, ShardEnvironment environment) {
@@ -151,7 +152,7 @@ public final class Shard implements AutoCloseable {
                 storeContext,
                 peerShards,
                 environment.leaders().getRetainedNodes(),
-                this::hasUnansweredRequests);
+                () -> hasUnansweredRequests() || hasUnsentResponses.getAsBoolean());
         raft = new MultiRaft(
                 settings.self().number(),
                 id,
@@ -198,6 +199,11 @@ public final class Shard implements AutoCloseable {
     /** Sets the implementation of {@link RaftHost#findPossibleHolders}. Call it before the first frame arrives. */
     public void setHolderFinder(IntFunction<List<Integer>> holderFinder) {
         this.holderFinder = holderFinder;
+    }
+
+    /** While {@code hasUnsentResponses} is true, this node stays in the clients' cluster map. */
+    public void setUnsentResponseCheck(BooleanSupplier hasUnsentResponses) {
+        this.hasUnsentResponses = hasUnsentResponses;
     }
 
     /** Sets the nodes of both sites. */

@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.peer.Sockets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /** Collects one connection's outgoing frames from any thread, and flushes the socket once per event loop turn. */
@@ -21,7 +23,10 @@ final class ResponseWriter {
     /** A larger value is written one slice per turn of the event loop, which also runs a shard. */
     private static final int SLICE_BYTES = 256 << 10;
 
+    private static final long ACKNOWLEDGEMENT_POLL_MILLIS = 100;
+
     private final Channel channel;
+    private final Predicate<Channel> isTransmitting;
     private final BufferBudget.Account account;
 
     // Bounded by the account: every queued frame is charged to it until the socket has taken its bytes.
@@ -34,9 +39,16 @@ final class ResponseWriter {
     private long startedBatchCount;
     private long completedBatchCount;
     private boolean isWritingSlices;
+    private boolean wasWriting;
+    private boolean isAwaitingAcknowledgement;
     private volatile boolean hasUnsentBytes;
 
     ResponseWriter(Channel channel, BufferBudget.Account account) {
+        this(channel, account, Sockets::isTransmitting);
+    }
+
+    ResponseWriter(Channel channel, BufferBudget.Account account, Predicate<Channel> isTransmitting) {
+        this.isTransmitting = isTransmitting;
         this.channel = channel;
         this.account = account;
     }
@@ -61,7 +73,7 @@ final class ResponseWriter {
         return completedBatchCount < startedBatchCount ? completedBatchCount : StallDetector.IDLE;
     }
 
-    /** Returns whether the socket has not yet taken a flushed response. May be called from any thread. */
+    /** Returns whether a large or blocked response has yet to reach the client. May be called from any thread. */
     boolean hasUnsentBytes() {
         return hasUnsentBytes;
     }
@@ -126,6 +138,7 @@ final class ResponseWriter {
         ByteBuf buffer = channel.alloc().ioBuffer(frame.getSizeBytes() - frame.value().length + length);
         if (offset == 0) {
             startedBatchCount++;
+            updateUnsentBytes();
             frame.writeHeadTo(buffer);
         }
         channel.writeAndFlush(buffer.writeBytes(frame.value(), offset, length)).addListener(write -> {
@@ -146,7 +159,27 @@ final class ResponseWriter {
     }
 
     private void updateUnsentBytes() {
-        hasUnsentBytes = isWritingSlices || completedBatchCount < startedBatchCount;
+        boolean isWriting = isWritingSlices || completedBatchCount < startedBatchCount;
+        if (wasWriting && !isWriting && !isAwaitingAcknowledgement) {
+            pollAcknowledgement();
+        }
+        wasWriting = isWriting;
+        hasUnsentBytes = isWriting || isAwaitingAcknowledgement;
+    }
+
+    // The socket's buffer holds megabytes, which take seconds on a slow link.
+    private void pollAcknowledgement() {
+        isAwaitingAcknowledgement = isTransmitting.test(channel);
+        if (isAwaitingAcknowledgement) {
+            var _ = channel.eventLoop()
+                    .schedule(
+                            () -> {
+                                pollAcknowledgement();
+                                updateUnsentBytes();
+                            },
+                            ACKNOWLEDGEMENT_POLL_MILLIS,
+                            TimeUnit.MILLISECONDS);
+        }
     }
 
     // Unlike a queued task, a scheduled one lets the loop poll its sockets first.

@@ -1,11 +1,13 @@
 package io.twinsite.server.peer;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -15,7 +17,18 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Selects Netty's epoll transport on Linux, for its sub-millisecond timers, and NIO on other platforms. */
 public final class Sockets {
+    private static final long MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 10_000;
+
     private Sockets() {}
+
+    /** Returns whether the kernel has segments in flight to a peer that still responds. Call it on the channel's event loop. */
+    public static boolean isTransmitting(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return false;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return info.unacked() > 0 && info.lastAckRecv() < MAX_ACKNOWLEDGEMENT_AGE_MILLIS;
+    }
 
     public static EventLoop createEventLoop(String threadName) {
         var handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

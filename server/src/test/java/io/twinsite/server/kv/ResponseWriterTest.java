@@ -16,6 +16,8 @@ import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ResponseWriterTest {
@@ -39,6 +41,32 @@ class ResponseWriterTest {
         channel.flush();
         runAllTasks();
         assertThat(writer.hasUnsentBytes()).isFalse();
+    }
+
+    @Test
+    void reportsLargeResponseUntilClientHasAcknowledgedIt() {
+        var isTransmitting = new AtomicBoolean(true);
+        var slowWriter = new ResponseWriter(channel, budget.openAccount(), _ -> isTransmitting.get());
+        channel.freezeTime();
+        slowWriter.sendFrame(createFrame(10));
+        runPollInterval();
+        assertThat(slowWriter.hasUnsentBytes()).as("after a small response").isFalse();
+
+        slowWriter.sendFrame(createFrame(LARGE_VALUE_BYTES));
+        for (int index = 0; index < 20; index++) {
+            runPollInterval();
+        }
+        assertThat(slowWriter.getBlockedBatchNumber()).isEqualTo(StallDetector.IDLE);
+        assertThat(slowWriter.hasUnsentBytes()).isTrue();
+
+        isTransmitting.set(false);
+        runPollInterval();
+        assertThat(slowWriter.hasUnsentBytes()).isFalse();
+    }
+
+    private void runPollInterval() {
+        channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+        channel.runPendingTasks();
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.Replica;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,26 @@ class HandoverTest {
         assertThat(response.get()).isInstanceOf(Response.Written.class);
         assertThat(leaders.isServingClients(nodeNumber)).isFalse();
         assertThat(leaders.toClientRevision(leaders.getRevision())).isGreaterThan(retainingRevision);
+    }
+
+    @Test
+    void retainsDrainedNodeInClusterMapUntilItsResponsesAreSent() {
+        var hasUnsentResponses = new AtomicBoolean(true);
+        formerLeader.getShard().setUnsentResponseCheck(hasUnsentResponses::get);
+        drainLeader();
+        runFor(Duration.ofSeconds(10));
+        var leaders = scenario.getCluster()
+                .findLeader(formerLeader.group())
+                .orElseThrow()
+                .process()
+                .getLeaders();
+        int nodeNumber = formerLeader.node().getId().number();
+        assertThat(leaders.isServingClients(nodeNumber)).isTrue();
+
+        hasUnsentResponses.set(false);
+        runFor(Duration.ofSeconds(5));
+
+        assertThat(leaders.isServingClients(nodeNumber)).isFalse();
     }
 
     @Test
