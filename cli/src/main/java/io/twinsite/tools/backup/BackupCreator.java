@@ -1,7 +1,6 @@
 package io.twinsite.tools.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
@@ -19,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,23 +70,24 @@ public record BackupCreator(
     }
 
     /**
-     * Returns whether the last finished backup lacks no earlier record, and the site has not gone backward since. Sites
-     * that lost their disks together cannot declare the loss, so their log claims to be complete.
+     * Returns whether the site has not gone backward since its last backup that lacks no earlier record. Sites that lost
+     * their disks together cannot declare the loss, so their log claims to be complete.
      */
     private boolean continuesLastConflictLog() throws IOException {
         return directory.listIds().reversed().stream()
                 .flatMap(id -> directory.findManifest(id).stream())
-                .filter(manifest -> manifest.contents() != null)
+                .filter(manifest -> manifest.site().equals(site))
+                .flatMap(manifest -> Stream.ofNullable(manifest.contents()))
+                .filter(Manifest.Contents::supersedesEarlierConflictLogs)
                 .findFirst()
-                .map(last -> last.site().equals(site) && continuesConflictLog(requireNonNull(last.contents())))
-                .orElse(true);
+                .filter(this::hasSameHistory)
+                .isPresent();
     }
 
-    private boolean continuesConflictLog(Manifest.Contents contents) {
-        return contents.supersedesEarlierConflictLogs()
-                && !scanner.processPartitions(
-                                "checking", partition -> contents.hasSameHistory(scanner.getSource(), partition))
-                        .contains(false);
+    private boolean hasSameHistory(Manifest.Contents contents) {
+        return !scanner.processPartitions(
+                        "checking", partition -> contents.hasSameHistory(scanner.getSource(), partition))
+                .contains(false);
     }
 
     private Manifest selectManifest(boolean isFull) throws IOException {

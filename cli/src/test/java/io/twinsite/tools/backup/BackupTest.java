@@ -258,7 +258,6 @@ class BackupTest {
         site.acceptsResumedCursors = false;
         assertThat(backUpConflicts(/* isLogComplete= */ true, List.of())).containsExactly(1);
 
-        site.acceptsResumedCursors = true;
         assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(), "new")).containsExactly(1);
         assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(), "new", "lost"))
                 .as("after a restore")
@@ -272,6 +271,9 @@ class BackupTest {
 
         assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(purge), "survivor"))
                 .isEmpty();
+        assertThat(backUpConflicts(/* isLogComplete= */ false, List.of(laterPurge)))
+                .as("during an outage")
+                .containsExactly(1);
         assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(laterPurge)))
                 .isEmpty();
     }

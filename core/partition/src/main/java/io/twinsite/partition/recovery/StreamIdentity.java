@@ -37,6 +37,9 @@ public final class StreamIdentity {
     private final boolean hasStartedConfirmed;
     private long branchId;
 
+    /** Replaces {@link HeaderField#BRANCH_END_TIMESTAMP} for this leadership if cluster version 1 cannot store it. */
+    private long unloggedBranchEndTimestamp;
+
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
         this.state = state;
@@ -52,11 +55,13 @@ public final class StreamIdentity {
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
             // A queued write is applied with its arrival time, so with a queue the previous, lower value stays.
-            if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
-                    && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-                state.setValueLazily(
-                        HeaderField.BRANCH_END_TIMESTAMP,
-                        state.getCommitted().getHeader().getValue(HeaderField.HYBRID_CLOCK));
+            if (state.getValue(HeaderField.DEFERRED_COUNT) == 0) {
+                long timestamp = state.getCommitted().getHeader().getValue(HeaderField.HYBRID_CLOCK);
+                if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+                    state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, timestamp);
+                } else {
+                    unloggedBranchEndTimestamp = timestamp;
+                }
             }
         }
     }
@@ -191,6 +196,12 @@ public final class StreamIdentity {
         if (knownStreamId > state.getValue(HeaderField.OUTBOUND_STREAM_ID)) {
             // The forgotten stream may have started from an older copy than this one.
             return 0;
+        }
+        // A return of the clock from the future lowers only the stored timestamp.
+        if (!isTargetVerified()
+                && unloggedBranchEndTimestamp != 0
+                && state.getValue(HeaderField.CLOCK_RETURN_ID) == 0) {
+            return unloggedBranchEndTimestamp;
         }
         return state.getValue(isTargetVerified() ? HeaderField.HYBRID_CLOCK : HeaderField.BRANCH_END_TIMESTAMP);
     }

@@ -43,28 +43,35 @@ class RestoredSiteTest {
         assertThat(intact.getQueries().getConflictLogLossMillis()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.V1, ClusterVersion.V2})
+    void recordsOnlyTheForgottenVersionIfBackupIsFromEarlierClusterVersion(int clusterVersion) {
+        overwriteAfterRestore(clusterVersion);
+        restored.activateLatestVersion();
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
     @Test
     @ExpectedFailure(messagePattern = "RECOVERY old")
-    void recordsNoRetainedVersionIfBackupIsFromClusterVersion1() {
-        assertThat(overwriteRetainedVersion(ClusterVersion.V1)).isEmpty();
+    void recordsOnlyTheForgottenVersionAfterFailoverAtClusterVersion1() {
+        overwriteAfterRestore(ClusterVersion.V1);
+        restored.failOver();
+        restored.activateLatestVersion();
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
     }
 
-    @Test
-    void recordsNoRetainedVersionIfBackupIsFromClusterVersion2() {
-        assertThat(overwriteRetainedVersion(ClusterVersion.V2)).isEmpty();
-    }
-
-    /** Returns the conflict records. */
-    private List<String> overwriteRetainedVersion(int backupClusterVersion) {
+    private void overwriteAfterRestore(int backupClusterVersion) {
         restored.initialClusterVersion = backupClusterVersion;
         restored.wipeDisks();
         pair.waitUntilConverged();
         restored.writeDocument("retained", "old");
         restoreWithLinkCut(/* isOwnWriteForgotten= */ true);
         restored.writeDocument("retained", "new");
-        restored.activateLatestVersion();
-        pair.waitUntilConverged();
-        return pair.describeConflicts();
+        restored.writeDocument("pallet", "new");
     }
 
     @ParameterizedTest
