@@ -15,21 +15,15 @@ writes that the other site accepted.
 
 ## Writes after the last check
 
-Until a link delay has passed, east cannot know that west has just written the document. Such a write lost to the restore's new
-timestamp. From cluster version 3 a restore's write is therefore backdated: just above the version that it replaces, but by at
-most 10 minutes. The checks cover older writes. West's write wins, and the restore's is logged at west.
+Until a link delay has passed, east cannot know that west has just written the document. Such a write loses to the restore's new
+timestamp. It is logged, and a backup restore stops and names it. **This is still open; two fixes were built and undone.**
 
-The first attempt only lowered the timestamp. It broke recovery, which takes a version below the restored disk's hybrid clock
-for one that the disk holds: a site that forgot the restore and wrote the key again dropped it without a record. So a
-backdated timestamp has the counter `0xFFFF`, and merges and salvage add the 10 minutes before they compare it. The timestamp
-also rises with the arrival time, by 1/1024 of it, so that a repeated restore does not reissue a forgotten version.
+The first dated a restore's write just above the version that it replaced. It broke recovery, which takes a version below the
+restored disk's hybrid clock for one that the disk holds: a site that forgot the restore and wrote the key again dropped it without a record.
 
-**Cost.** A KV feature, an HTTP preference and a code in lock queues. A restored document's timestamp and CAS are up to 10 minutes
-old. If a recovery's copy dates from the 10 minutes after a restore, it can log a restored version needlessly.
+The second backdated by at most 10 minutes, and marked the timestamp so that merges and salvage could allow for that. On real
+processes, none of the concurrent writes lost, against 8 before. But an independent test then restored a backup after the loss of both
+sites, and all 20 documents got a version below the one that clients had seen. Sites that went backward together cannot know
+the versions that they issued, and only the present time is above them all. A falling version is silent, whereas the old loss is reported.
 
-**Still open.** If the replaced version is ahead of the other site's clock, that site's write is only 1 above it. No version that
-west can issue lies between, so no dating helps. A restored delete is not backdated, because its tombstone would be purged
-early. The loser is logged in both cases, and a backup restore stops and names it.
-
-Tests: `ConflictApiIT.restoreRefusesWhileOtherSiteMayHaveNewerWrite`, `BackupIT`, `BackdatedWriteTest`, whose
-`losesToEarlierWriteOfDocumentDatedInFuture` is expected to fail.
+Tests: `ConflictApiIT.restoreRefusesWhileOtherSiteMayHaveNewerWrite` and `BackupIT`, which has the expected failure.

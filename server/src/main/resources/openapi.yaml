@@ -184,10 +184,6 @@ paths:
       - $ref: "#/components/parameters/Key"
       - $ref: "#/components/parameters/IfMatch"
       - { name: If-None-Match, in: header, description: Requires an absent document., schema: { enum: ["*"] } }
-      - name: Prefer
-        in: header
-        description: Dates the write so that it loses to the other site's concurrent writes. Ignored before cluster version 3.
-        schema: { enum: [backdated] }
     put:
       operationId: putContent
       summary: Replace the body, the flags and the user attributes in one write

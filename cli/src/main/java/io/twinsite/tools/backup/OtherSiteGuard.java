@@ -45,8 +45,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a restore from replacing writes that are in transit from the other site. Thread-safe.
  *
  * <p>A restore skips only the changes that its own site has received. So it runs only while the other site's writes
- * arrive, skips a document that has a queue there, and stops if a write was still on the link and lost to it. A
- * backdated restore beats such a write only if the replaced version was ahead of the other site's clock.
+ * arrive, skips a document that has a queue there, and stops if a write was still on the link and lost to it.
  */
 public final class OtherSiteGuard {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);

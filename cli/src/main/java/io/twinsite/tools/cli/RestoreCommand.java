@@ -133,7 +133,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     private RestoreReport restoreDocuments(
             BackupRestorer restorer, ApiClient apiClient, ClusterFile cluster, String site) {
-        try (var contentClient = new ContentClient(cluster, site, /* backdatesWrites= */ !otherSite.isIgnored())) {
+        try (var contentClient = new ContentClient(cluster, site)) {
             if (otherSite.isIgnored()) {
                 return restorer.restoreDocuments(contentClient::sendWrite);
             }

@@ -60,11 +60,10 @@ public final class KvClient implements AutoCloseable {
     /**
      * Blocks until the handshake with every node of {@code site} has succeeded or failed.
      *
-     * @param extraFeatures the {@link io.twinsite.protocol.kv.KvFeature} codes to request besides the default ones
      * @throws UncheckedIOException if none succeeded
      */
-    public static KvClient connect(EventLoop eventLoop, ClusterFile cluster, String site, int... extraFeatures) {
-        var router = new KvRouter(eventLoop, cluster, site, extraFeatures);
+    public static KvClient connect(EventLoop eventLoop, ClusterFile cluster, String site) {
+        var router = new KvRouter(eventLoop, cluster, site);
         Throwable failure = CompletableFuture.supplyAsync(router::connectNodes, eventLoop)
                 .thenCompose(handshakes -> CompletableFuture.allOf(handshakes.toArray(CompletableFuture[]::new)))
                 .handle((_, exception) -> exception)

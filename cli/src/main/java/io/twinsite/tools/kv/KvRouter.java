@@ -25,7 +25,6 @@ final class KvRouter {
 
     private final EventLoop eventLoop;
     private final ClusterFile cluster;
-    private final int[] extraFeatures;
     private final @Nullable SslContext tls;
     private final Map<Address, Node> nodes = new LinkedHashMap<>();
     private volatile ClusterMap clusterMap = new ClusterMap(MapRevision.NONE, false, List.of(), List.of(), new int[0]);
@@ -33,8 +32,7 @@ final class KvRouter {
     private List<Node> mappedNodes = List.of();
     private byte[] lastMapJson = {};
 
-    KvRouter(EventLoop eventLoop, ClusterFile cluster, String site, int[] extraFeatures) {
-        this.extraFeatures = extraFeatures;
+    KvRouter(EventLoop eventLoop, ClusterFile cluster, String site) {
         this.eventLoop = eventLoop;
         this.cluster = cluster;
         Path caFile = cluster.caFile();
@@ -144,7 +142,7 @@ final class KvRouter {
                     eventLoop, address, tls, push -> offerClusterMap(push.value()), KvRouter.this::scheduleFlush);
             connection = newConnection;
             isAuthenticated = false;
-            return KvSession.performHandshake(newConnection, cluster, extraFeatures)
+            return KvSession.performHandshake(newConnection, cluster)
                     .thenAccept(mapJson -> {
                         offerClusterMap(mapJson);
                         isAuthenticated = true;

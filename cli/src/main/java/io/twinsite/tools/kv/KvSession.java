@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** The requests on a connection that concern no document: the handshake and the cluster map. */
 final class KvSession {
@@ -32,12 +31,10 @@ final class KvSession {
     private KvSession() {}
 
     /** Authenticates, selects the bucket, and completes with the node's cluster map as JSON. */
-    static CompletableFuture<byte[]> performHandshake(
-            KvConnection connection, ClusterFile cluster, int[] extraFeatures) {
+    static CompletableFuture<byte[]> performHandshake(KvConnection connection, ClusterFile cluster) {
         return connection
                 .getConnectedFuture()
-                .thenCompose(
-                        _ -> sendCommand(connection, KvOpcode.HELLO, "twinsite-tools", encodeFeatures(extraFeatures)))
+                .thenCompose(_ -> sendCommand(connection, KvOpcode.HELLO, "twinsite-tools", encodeFeatures()))
                 .thenCompose(_ -> authenticate(connection, new ScramClient(cluster.username(), cluster.password())))
                 .thenCompose(_ -> sendCommand(connection, KvOpcode.SELECT_BUCKET, cluster.bucket(), NO_BYTES))
                 .thenCompose(_ -> fetchClusterMap(connection));
@@ -56,10 +53,11 @@ final class KvSession {
                         : CompletableFuture.failedFuture(new IOException("the node's SCRAM signature is wrong")));
     }
 
-    private static byte[] encodeFeatures(int[] extraFeatures) {
-        var buffer = ByteBuffer.allocate((FEATURES.length + extraFeatures.length) * Short.BYTES);
-        IntStream.concat(IntStream.of(FEATURES), IntStream.of(extraFeatures))
-                .forEach(feature -> buffer.putShort((short) feature));
+    private static byte[] encodeFeatures() {
+        var buffer = ByteBuffer.allocate(FEATURES.length * Short.BYTES);
+        for (int feature : FEATURES) {
+            buffer.putShort((short) feature);
+        }
         return buffer.array();
     }
 

@@ -7,10 +7,8 @@ import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.protocol.config.ClusterFile;
-import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
@@ -51,18 +49,9 @@ public final class ContentClient implements AutoCloseable {
             MAX_HTTP_REQUEST_COUNT, Thread.ofVirtual().factory());
     private final KvClient kvClient;
     private final ApiClient apiClient;
-    private final boolean backdatesWrites;
 
     public ContentClient(ClusterFile cluster, String site) {
-        this(cluster, site, /* backdatesWrites= */ false);
-    }
-
-    /** With {@code backdatesWrites}, each write loses to a concurrent one at the other site. Earlier releases ignore it. */
-    public ContentClient(ClusterFile cluster, String site, boolean backdatesWrites) {
-        this.backdatesWrites = backdatesWrites;
-        this.kvClient = backdatesWrites
-                ? KvClient.connect(eventLoops.next(), cluster, site, KvFeature.BACKDATED_WRITES)
-                : KvClient.connect(eventLoops.next(), cluster, site);
+        this.kvClient = KvClient.connect(eventLoops.next(), cluster, site);
         this.apiClient = ApiClient.forSite(cluster, site);
     }
 
@@ -134,7 +123,7 @@ public final class ContentClient implements AutoCloseable {
                         + new String(response.value(), UTF_8));
     }
 
-    private ApiRequest toHttpRequest(ContentWrite write) {
+    private static ApiRequest toHttpRequest(ContentWrite write) {
         var body = new ByteWriter();
         body.writeByte(PartitionPage.FORMAT_VERSION);
         write.content().writeTo(body);
@@ -142,9 +131,6 @@ public final class ContentClient implements AutoCloseable {
         String encodedKey = HexFormat.of().withPrefix("%").formatHex(write.key().getBytes());
         var request =
                 ApiRequest.put(ApiPaths.CONTENT.replace("{key}", encodedKey)).setBody(body.toByteArray());
-        if (backdatesWrites) {
-            request.setHeader(ApiHeaders.PREFER, ApiHeaders.BACKDATED);
-        }
         return switch (write.mode()) {
             case INSERT -> request.setHeader("If-None-Match", "*");
             case UPSERT -> request;

@@ -19,16 +19,6 @@ public record Version(long timestamp, Site site) implements Comparable<Version> 
         writer.writeByte(site.getId());
     }
 
-    /** Returns whether the timestamp may be below those that its partition had issued when the write arrived (rule 1). */
-    public boolean mayBeBackdated() {
-        return HybridClock.mayBeBackdated(timestamp);
-    }
-
-    /** Returns whether the write certainly arrived before its partition's hybrid clock passed {@code clockTimestamp}. */
-    public boolean hasArrivedBy(long clockTimestamp) {
-        return timestamp <= clockTimestamp - (mayBeBackdated() ? HybridClock.MAX_BACKDATING_NANOS : 0);
-    }
-
     public boolean isNewerThan(Version other) {
         return compareTo(other) > 0;
     }

@@ -10,7 +10,6 @@ public final class ApiHeaders {
     public static final String PREFER = "Prefer";
     public static final String PREFERENCE_APPLIED = "Preference-Applied";
     public static final String RESPOND_ASYNC = "respond-async";
-    public static final String BACKDATED = "backdated";
 
     public static final String JSON_TYPE = "application/json";
     public static final String JSON_LINES_TYPE = "application/jsonl";

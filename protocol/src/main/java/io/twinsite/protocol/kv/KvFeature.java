@@ -33,8 +33,5 @@ public final class KvFeature {
      */
     public static final int VERSION_VECTORS = 0x7f01;
 
-    /** A Twinsite extension for restores. The connection's writes lose to concurrent writes at the other site (rule 1). */
-    public static final int BACKDATED_WRITES = 0x7f02;
-
     private KvFeature() {}
 }

@@ -46,9 +46,7 @@ final class ContentRoutes {
                 content,
                 () -> documents.inspectKey(services.self().site(), key).found(),
                 services.storage().getClusterVersion());
-        var write =
-                new Request.Write(key, update, condition).withBackdating(DocumentHeaders.prefersBackdating(request));
-        return StoreResponses.executeWrite(documents, request, write, true);
+        return StoreResponses.executeWrite(documents, request, new Request.Write(key, update, condition), true);
     }
 
     private static Content decodeContent(byte[] body) {

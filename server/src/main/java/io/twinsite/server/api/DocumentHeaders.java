@@ -59,10 +59,6 @@ final class DocumentHeaders {
         return request.headers().containsValue(ApiHeaders.PREFER, ApiHeaders.RESPOND_ASYNC, true);
     }
 
-    static boolean prefersBackdating(ApiRequest request) {
-        return request.headers().containsValue(ApiHeaders.PREFER, ApiHeaders.BACKDATED, true);
-    }
-
     static String formatEntityTag(long cas) {
         return '"' + Long.toUnsignedString(cas) + '"';
     }

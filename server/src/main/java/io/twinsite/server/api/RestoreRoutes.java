@@ -100,15 +100,13 @@ final class RestoreRoutes {
         var replaced = current == null ? null : JsonViews.toWinnerJson(metadata.version(), metadata.vector(), content);
         boolean isInLog =
                 metadata.version().equals(conflict.winnerVersion()) && content.equals(conflict.winnerContent());
-        boolean checksOtherSite = !request.parameters().getFlag("ignore_other_site");
-        if (checksOtherSite) {
+        if (!request.parameters().getFlag("ignore_other_site")) {
             requireNoWriteInTransit(id.key(), metadata.version());
         }
         return runWithReservation(content.content().getSizeBytes(), () -> {
             var written = request.parameters().getFlag("dry_run")
                     ? new Response.Written(metadata.version(), metadata.cas(), metadata.vector())
-                    : StoreResponses.requireWritten(
-                            documents.executeRequest(write.withBackdating(checksOtherSite)), true);
+                    : StoreResponses.requireWritten(documents.executeRequest(write), true);
             return ApiResponse.ofJson(new ConflictRestoreResult(
                             VersionJson.fromVersion(written.version()), written.cas(), replaced, isInLog))
                     .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(written.cas()));
@@ -131,7 +129,7 @@ final class RestoreRoutes {
         }
     }
 
-    // Backdating protects only recent writes, and the restore would replace an older one that this site has not seen.
+    // The restore is the newest write, so it would also replace one that the operator could not see at this site.
     private void requireNoWriteInTransit(Key key, Version localVersion) {
         String otherSite = localSite.getPeer().getName();
         DocumentGateway.KeyState remote;

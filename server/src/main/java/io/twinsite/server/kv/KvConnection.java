@@ -10,8 +10,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.partition.api.Request;
-import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvFrameParser;
 import io.twinsite.protocol.kv.KvHeader;
@@ -223,12 +221,8 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             return;
         }
         RequestDecoder.Command command = RequestDecoder.decodeCommand(frame, principal);
-        Request request = command.request();
-        if (request instanceof Request.Write write && session.hasFeature(KvFeature.BACKDATED_WRITES)) {
-            request = write.withBackdating(true);
-        }
-        var encoder = ResponseEncoder.createEncoder(reply, request, command.lookup(), session);
-        dispatcher.dispatchRequest(frame, request, encoder);
+        var encoder = ResponseEncoder.createEncoder(reply, command.request(), command.lookup(), session);
+        dispatcher.dispatchRequest(frame, command.request(), encoder);
     }
 
     private void sendError(ReplyFactory reply, int status, RuntimeException cause) {

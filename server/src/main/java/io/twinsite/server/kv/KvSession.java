@@ -33,8 +33,7 @@ final class KvSession {
             KvFeature.SYNCHRONOUS_REPLICATION,
             KvFeature.VIRTUAL_ATTRIBUTES,
             KvFeature.REVISION_PUSH,
-            KvFeature.VERSION_VECTORS,
-            KvFeature.BACKDATED_WRITES);
+            KvFeature.VERSION_VECTORS);
 
     private final Authenticator authenticator;
     private final boolean tls;

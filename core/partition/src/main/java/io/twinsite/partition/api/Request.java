@@ -14,23 +14,10 @@ public sealed interface Request {
      * A write or an import. Answered with {@link Response.Written} when it is applied, which a lock delays.
      *
      * @param replyWhenQueued whether a deferred write is answered with {@link Response.Queued} instead
-     * @param backdated whether the write should lose to the other site's concurrent writes (rule 1). Ignored before
-     *     cluster version 3
      */
-    record Write(Key key, Update update, Condition condition, boolean replyWhenQueued, boolean backdated)
-            implements Request {
-        public Write(Key key, Update update, Condition condition, boolean replyWhenQueued) {
-            this(key, update, condition, replyWhenQueued, false);
-        }
-
+    record Write(Key key, Update update, Condition condition, boolean replyWhenQueued) implements Request {
         public Write(Key key, Update update, Condition condition) {
             this(key, update, condition, false);
-        }
-
-        /** A delete is never backdated, because its tombstone's retention counts from its timestamp. */
-        public Write withBackdating(boolean isBackdated) {
-            return new Write(
-                    key, update, condition, replyWhenQueued, isBackdated && !(update instanceof Update.Delete));
         }
 
         /** Only a put has EXISTS as its client's condition. Deletes and edits have it by default. */

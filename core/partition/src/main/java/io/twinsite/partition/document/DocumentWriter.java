@@ -139,14 +139,6 @@ public final class DocumentWriter {
         return purgeFloor + Math.max(0, MAX_ORDERED_DISTANCE_MILLIS - distanceMillis);
     }
 
-    /** Returns the timestamp of a backdated write that would otherwise get {@code timestamp}. */
-    long backdateTimestamp(DocumentMetadata current, long timestamp) {
-        // A merge takes a version below the other site's purge floor for a purged one.
-        long maxNanos =
-                TimeUnit.NANOSECONDS.convert(state.getContext().getSettings().tombstoneRetention()) / 2;
-        return HybridClock.backdateTimestamp(timestamp, getTimestampFloor(current), maxNanos);
-    }
-
     private long getStoredTimestampFloor(DocumentMetadata current) {
         long timestamp = current.version().timestamp();
         return timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp;

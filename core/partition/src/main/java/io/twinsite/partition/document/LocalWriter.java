@@ -96,9 +96,6 @@ public final class LocalWriter {
         long timestamp = isInherited
                 ? documents.issueReplayTimestamp(current, mappedTimestamp)
                 : Math.max(mappedTimestamp, documents.getTimestampFloor(current) + 1);
-        if (write.backdated()) {
-            timestamp = documents.backdateTimestamp(current, timestamp);
-        }
         if (write.update() instanceof Update.Edit edit) {
             return applyEdit(key, current, edit, write.condition(), timestamp);
         }

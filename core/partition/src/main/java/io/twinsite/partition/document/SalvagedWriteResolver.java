@@ -54,7 +54,7 @@ public final class SalvagedWriteResolver {
             }
             return;
         }
-        boolean isRetained = version.hasArrivedBy(retainedTimestamp);
+        boolean isRetained = version.timestamp() <= retainedTimestamp;
         long latestTimestamp = current.vector().getEntry(version.site());
         boolean isReplaced = latestTimestamp > version.timestamp()
                 || (current.version().equals(Version.NONE)
@@ -106,7 +106,7 @@ public final class SalvagedWriteResolver {
 
     private boolean hasSeenVersion(
             SalvagedItem.Write item, Version version, Lineage ownLineage, long retainedTimestamp) {
-        if (version.timestamp() == item.seenTimestamp() || version.hasArrivedBy(item.seenTimestamp())) {
+        if (version.timestamp() <= item.seenTimestamp()) {
             return true;
         }
         if (version.site() != state.getContext().getSite()) {
@@ -114,10 +114,8 @@ public final class SalvagedWriteResolver {
         }
         // The merge returns the replica's shipped writes, which date from a time at which only its history had a
         // leader.
-        return version.hasArrivedBy(retainedTimestamp)
-                || (!version.mayBeBackdated()
-                        && ownLineage.isIdleAt(version.timestamp())
-                        && item.lineage().isActiveAt(version.timestamp()));
+        return version.timestamp() <= retainedTimestamp
+                || (ownLineage.isIdleAt(version.timestamp()) && item.lineage().isActiveAt(version.timestamp()));
     }
 
     private Mutation readCurrentVersion(Mutation write, DocumentMetadata current) {

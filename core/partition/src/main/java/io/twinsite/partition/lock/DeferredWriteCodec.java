@@ -26,9 +26,6 @@ final class DeferredWriteCodec {
     private static final int LOCAL_INCREMENT = 7;
     private static final int LOCAL_CLEARING_EDIT = 8;
 
-    /** Precedes the code of a backdated write. From cluster version 3. */
-    private static final int BACKDATED_PREFIX = 9;
-
     /** Is never true. It has the form of a lock token, and no release queues a client's write that has one. */
     private static final Condition WRAPPER_CONDITION = Condition.ofCas(Long.MIN_VALUE);
 
@@ -68,9 +65,6 @@ final class DeferredWriteCodec {
                 replicated.mutation().writeTo(writer);
             }
             case DeferredWrite.Local local -> {
-                if (local.write().backdated()) {
-                    writer.writeByte(BACKDATED_PREFIX);
-                }
                 writeUpdate(local, writer);
                 writer.writeByte(
                         CONDITION_KINDS.indexOf(local.write().condition().kind()));
@@ -107,10 +101,6 @@ final class DeferredWriteCodec {
         if (code == REPLICATED) {
             return new DeferredWrite.Replicated(Mutation.readFrom(reader));
         }
-        boolean isBackdated = code == BACKDATED_PREFIX;
-        if (isBackdated) {
-            code = reader.readByte();
-        }
         Update update = switch (code) {
             case LOCAL_PUT -> new Update.Put(reader.readInt(), reader.readBytes());
             case LOCAL_DELETE -> new Update.Delete();
@@ -126,10 +116,7 @@ final class DeferredWriteCodec {
         long arrivalTimestamp = reader.readLong();
         var replyAddress = reader.hasRemaining() ? new ReplyAddress(reader.readVarInt(), reader.readLong()) : null;
         return new DeferredWrite.Local(
-                new Request.Write(key, update, condition, false, isBackdated),
-                arrivalTimestamp,
-                replyAddress,
-                chargedBytes);
+                new Request.Write(key, update, condition), arrivalTimestamp, replyAddress, chargedBytes);
     }
 
     private static void writeUpdate(DeferredWrite.Local local, ByteWriter writer) {

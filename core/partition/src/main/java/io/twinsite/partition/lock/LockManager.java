@@ -1,6 +1,5 @@
 package io.twinsite.partition.lock;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -101,11 +100,6 @@ public final class LockManager {
     }
 
     public void submitWrite(Request.Write write, Consumer<Response> callback) {
-        // An earlier release can neither read such a write from a queue nor merge its version.
-        if (write.backdated() && !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            submitWrite(write.withBackdating(false), callback);
-            return;
-        }
         var lock = findLock(write.key());
         if (write.condition().hasLockToken()) {
             replies.sendResult(

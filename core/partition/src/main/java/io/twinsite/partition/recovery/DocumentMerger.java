@@ -161,7 +161,7 @@ public final class DocumentMerger {
         var site = state.getContext().getSite();
         return entry.version().site() == site
                 && current.version().site() == site
-                && current.version().hasArrivedBy(state.getValue(HeaderField.RETAINED_TIMESTAMP));
+                && current.version().timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
     }
 
     // A site that forgot a write can give its version to another. The other site keeps the first, and logs the second.

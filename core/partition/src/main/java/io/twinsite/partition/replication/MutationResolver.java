@@ -181,7 +181,7 @@ public final class MutationResolver {
         boolean hasSuccessor = current.version().isNewerThan(version);
         boolean wasSeen = hasSuccessor
                 && version.site() == state.getContext().getSite()
-                && version.hasArrivedBy(state.getValue(HeaderField.RETAINED_TIMESTAMP));
+                && version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
         if (!wasSeen) {
             recordLoser(entry, hasSuccessor ? current : DocumentMetadata.ABSENT, Reason.RECOVERY);
         }

@@ -115,7 +115,7 @@ public final class SalvageReinserter {
         Version version = write.mutation().version();
         resolver.resolveWrite(
                 write, lineage.loadLineage(), retainedTimestamp, lineage.findRetainedCheckpoint(write.lineage()));
-        if ((version.site() == state.getContext().getSite() && !version.hasArrivedBy(retainedTimestamp))
+        if ((version.site() == state.getContext().getSite() && version.timestamp() > retainedTimestamp)
                 || conflicts.hasRecord(write.getKey(), version)) {
             resolvedItems.addItem(write);
         }

@@ -188,18 +188,10 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     }
 
     void writeDocument(String key, String body) {
-        partition.submit(createWrite(key, body), _ -> {});
-    }
-
-    void writeBackdatedDocument(String key, String body) {
-        partition.submit(createWrite(key, body).withBackdating(true), _ -> {});
-    }
-
-    private static Request.Write createWrite(String key, String body) {
         Update update = body == null
                 ? new Update.Delete()
                 : new Update.Put(0, (BODY_PREFIX + body).getBytes(StandardCharsets.UTF_8));
-        return new Request.Write(Key.of(key), update, Condition.NONE);
+        partition.submit(new Request.Write(Key.of(key), update, Condition.NONE), _ -> {});
     }
 
     /** Returns a list that receives the answer: a body, an error code or the name of the response's type. */

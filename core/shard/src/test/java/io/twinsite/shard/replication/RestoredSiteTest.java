@@ -72,6 +72,7 @@ class RestoredSiteTest {
         restoreWithLinkCut(/* isOwnWriteForgotten= */ true);
         restored.writeDocument("retained", "new");
         restored.writeDocument("pallet", "new");
+        pair.advanceTime(Duration.ofSeconds(1));
     }
 
     @ParameterizedTest
