@@ -24,6 +24,6 @@ restored disk's hybrid clock for one that the disk holds: a site that forgot the
 The second backdated by at most 10 minutes, and marked the timestamp so that merges and salvage could allow for that. On real
 processes, none of the concurrent writes lost, against 8 before. But an independent test then restored a backup after the loss of both
 sites, and all 20 documents got a version below the one that clients had seen. Sites that went backward together cannot know
-the versions that they issued, and only the present time is above them all. A falling version is silent, whereas the old loss is reported.
+the versions that they issued, and only the present time is above them all. Restoring old disks within 10 minutes also logged every restored document needlessly. A falling version is silent, whereas the old loss is reported.
 
 Tests: `ConflictApiIT.restoreRefusesWhileOtherSiteMayHaveNewerWrite` and `BackupIT`, which has the expected failure.
