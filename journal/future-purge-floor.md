@@ -11,7 +11,9 @@ up to 32 s further ahead, and during those last seconds versions count writes ag
 
 **Not fixable.** New keys are still dated ahead. A history that purged key A and one that purged key B leave the same state, and
 in the first a re-created A must exceed the floor. Keeping the keys is not purging them. A version below the floor would also
-make a merge take the document for a purged one.
+make a merge take the document for a purged one. An attempt that limited the floor to the hybrid clock dated new keys correctly, and
+gave a re-created key a version a year below its tombstone's, which breaks P2
+(`trustsStepAfterTwoWeeksAndThenDatesOnlyAbsentKeysByPurgeFloor`).
 
 **Test.** `FutureVersionTest.ordersWritesToNewKeyByTimeAbovePurgeFloorInFuture`.
 

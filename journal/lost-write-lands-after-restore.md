@@ -18,4 +18,10 @@ CAS and the next new write take the gap instead.
 **Still open.** If the queue holds, ahead of the put, a write of the other site that is dated after the holder's, the replayed
 put counts upward from that write and lands. The queue drains before the merge delivers any evidence.
 
+An attempt logged an inherited blind write as lost if the other site's version was dated after its arrival. The put then stayed
+lost, but so did an acknowledged put after a plain power loss, with the other site's clock 2 s ahead, although it was the last in
+the queue and the later write. The attempt was dropped. With the link down no rule can do better: the restored site sees only its
+own disks, which equal those of history 2, and P4 makes it decide within 10 s. With the link up, the queue would have to wait for the
+other site's conflict log, which no message carries. That was not tried.
+
 **Test.** `RestoredQueueTest`; the case without evidence is expected to fail.

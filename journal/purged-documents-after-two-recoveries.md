@@ -23,4 +23,9 @@ west has been wiped and rebuilt since, these histories leave the same state:
 The second needs the record, so it stays. A `recovery` record without a winner now gives the verdict 410 `purged`, which is
 true of both.
 
+An attempt without the record passed the first history's test, and in the second dropped the only copy of an acknowledged write
+silently (`recordsUndeletedDocumentThatBothSitesHadLost`). To tell them apart, a rebuild would have to copy the ancestry of the
+other site's branches, which the stream does not carry. That was not tried. If the older copy in the second history
+holds no write at all, the sites start as a new pair and know of no loss. A unit test of that variant dropped v without a record.
+
 **Test.** `RepeatedRecoveryTest`.

@@ -16,14 +16,7 @@ leadership began. A write still counted upward by 1:
 1,024 timestamps of a leadership are exempt, so that a hot document does not skip at each write during the merge. The hybrid
 clock skips at most 66 µs, because the other site follows it; a version then recurs with a probability of 1 in 65,000.
 
-**Cost.** After a restore, a future-dated document can advance by up to 17 ms at each change of leader, and at each change of
-the writing site until its version has reached its CAS. That can change which of two concurrent writes to it wins.
-
-**Still open.** Both cases need a future-dated document and a change of leader after the restore. Only designs were tried.
-
-| Case | Rejected design |
-|---|---|
-| A new write waits behind a lock during that change | A gap for every inherited write would let one from before the backup beat a forgotten holder's write. The queue does not show which kind it holds, and wrong clocks defeat a comparison of times |
-| No site detects the restore, because it forgot only unshipped writes | A gap in every leadership of every partition would break the order of writes above a future purge floor (rule 8) at each failover |
+**Later.** The repeated gaps let the [restored site win every conflict](restored-site-keeps-winning.md). Two cases with a change of
+leader stayed open, and [could lose a record](shared-version-loses-record.md).
 
 **Tests.** `ReusedIdentifierTest`, and `verification/reproductions/version_reissued_after_replay.py` on real processes.

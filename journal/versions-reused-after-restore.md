@@ -16,6 +16,9 @@ unknown branch, and the merge raises every CAS. This adds two messages and a hea
 log entry per second at each site for a partition with imports.
 
 An import in the last second, or during a link outage that lasts until the restore, leaves no evidence, like an unshipped write.
+No fix exists for that. A site that loses power at the instant of the copy leaves the same bytes at both sites as one that
+imports and is then restored. In the first history the CAS must stay, because only a write or an import changes it. In the second
+it must rise. Evidence would have to reach the other site before the import is acknowledged, and P5 forbids that wait.
 
 **Removed documents.** The simulator also found a falling CAS on a key that a rebuild had removed. That removal now raises
 `casFloor`, as a purge does.

@@ -10,6 +10,7 @@ import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,12 @@ public final class ConflictWriter {
 
     public boolean hasRecord(Key key, Version loserVersion) {
         return state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(key, loserVersion)) != null;
+    }
+
+    /** Returns the record of {@code loserVersion}, which must exist, without its winner's content. */
+    public ConflictRecord getRecord(Key key, Version loserVersion) {
+        byte[] value = state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(key, loserVersion));
+        return StoredConflict.decode(Objects.requireNonNull(value)).conflict();
     }
 
     /** Returns whether a purge may have removed a record that is dated {@code detectedMillis}. */

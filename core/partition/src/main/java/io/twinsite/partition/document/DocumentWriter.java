@@ -108,7 +108,14 @@ public final class DocumentWriter {
 
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
     public long getTimestampFloor(DocumentMetadata current) {
-        return restoreGap.raiseTimestampFloor(current, getStoredTimestampFloor(current));
+        return restoreGap.raiseTimestampFloor(
+                current,
+                getStoredTimestampFloor(current),
+                mapArrivalTimestamp(
+                        current,
+                        HybridClock.getNextTimestamp(
+                                state.getValue(HeaderField.HYBRID_CLOCK),
+                                state.getContext().getWallNanos())));
     }
 
     /**
@@ -178,7 +185,7 @@ public final class DocumentWriter {
     /** Stores a write from the other site. Null {@code content} writes a tombstone. */
     public void writeReplicated(
             Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable Content content) {
-        restoreGap.recordReplicatedWrite(version);
+        restoreGap.recordReplicatedWrite(version, vector);
         state.addEffect(new Effect.ReplicatedWrite(
                 createDocument(key, current, version, vector, content, current.localAttributes())));
     }

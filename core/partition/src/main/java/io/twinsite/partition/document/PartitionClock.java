@@ -4,6 +4,7 @@ import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +80,9 @@ public final class PartitionClock {
         // A leader of version 1 would not cap the arrival times of queued writes.
         if (context.getSiteTime().isConfirmed() && context.getClusterVersion().isActive(ClusterVersion.V2)) {
             state.setValue(HeaderField.HYBRID_CLOCK, nowNanos);
-            state.setValue(
-                    HeaderField.BRANCH_END_TIMESTAMP,
-                    Math.min(nowNanos, state.getValue(HeaderField.BRANCH_END_TIMESTAMP)));
+            for (var field : List.of(HeaderField.BRANCH_END_TIMESTAMP, HeaderField.RESTART_TIMESTAMP)) {
+                state.setValue(field, Math.min(nowNanos, state.getValue(field)));
+            }
             returnRecorder.accept(nowNanos);
             returnListener.accept(nowNanos);
         }

@@ -14,6 +14,7 @@ import io.twinsite.partition.conflict.LoserBases;
 import io.twinsite.partition.document.BaseDocument;
 import io.twinsite.partition.document.Failures;
 import io.twinsite.partition.document.LocalWriter;
+import io.twinsite.partition.state.HeaderField;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.PendingLoads;
@@ -102,10 +103,10 @@ final class QueuedWriteApplier {
         var base = headBase;
         headScan = null;
         headBase = null;
-        isHeadInherited = position < inheritedEndPosition;
         var cap = lockRecord.arrivalCap;
         long arrivalTimestamp =
                 cap == null ? local.arrivalTimestamp() : cap.limitTimestamp(position, local.arrivalTimestamp());
+        isHeadInherited = position < inheritedEndPosition && mayPrecedeRestart(arrivalTimestamp);
         var holder = findWinningHolder(write, position);
         if (holder == null) {
             long timestamp = Math.max(arrivalTimestamp, lockRecord.reservedTimestamp + 1);
@@ -119,6 +120,12 @@ final class QueuedWriteApplier {
             lockRecord.loserTimestamp = version.timestamp();
         }
         return Failures.ofLostToHolder(key, version);
+    }
+
+    /** A write that arrived after the last restart is in no forgotten history, so it is no replay. */
+    private boolean mayPrecedeRestart(long arrivalTimestamp) {
+        long restartTimestamp = services.state().getValue(HeaderField.RESTART_TIMESTAMP);
+        return restartTimestamp == 0 || arrivalTimestamp <= restartTimestamp;
     }
 
     private @Nullable HolderWrite findWinningHolder(Request.Write write, long position) {

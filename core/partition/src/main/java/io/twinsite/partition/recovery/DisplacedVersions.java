@@ -49,6 +49,13 @@ public final class DisplacedVersions {
         }
     }
 
+    /** Unlists {@code write}, because the peer had given its version to another write, which it does not hold. */
+    public void unregisterArrival(Mutation write) {
+        if (isFromIncompletePeer(write)) {
+            state.deleteRecord(Table.MERGE_VERSIONS, encodeRowKey(write.key(), write.version()));
+        }
+    }
+
     /** Returns whether {@link #registerArrival} listed {@code write}, which may have waited in a queue since. */
     public boolean isFromIncompletePeer(Mutation write) {
         return merge.isMerging()
@@ -68,15 +75,15 @@ public final class DisplacedVersions {
         }
     }
 
-    /** Streams a dropped document of the peer's scan back to it, unless its write has had a verdict here. */
-    void sendBack(Mutation entry) {
+    /** Streams a dropped document or write of the peer back to it, unless that write has had a verdict here. */
+    public void sendBack(Mutation entry) {
         if (!isKnownToPeer(entry.key(), entry.version())) {
             sendVersion(
                     entry.key(),
                     entry.version(),
                     entry.vector(),
                     entry.kind().isTombstone(),
-                    entry.kind() == Mutation.Kind.MERGE_LOST ? null : entry.content());
+                    entry.kind() == Mutation.Kind.MERGE_LOST || entry.kind().isBodyOmitted() ? null : entry.content());
         }
     }
 

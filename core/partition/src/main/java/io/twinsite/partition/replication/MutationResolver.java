@@ -168,11 +168,44 @@ public final class MutationResolver {
     private void applyDuplicate(Mutation write, DocumentMetadata current) {
         boolean isNew = hasSourceRegressed() && !merger.isIdentical(write, current);
         if (isNew) {
+            if (displacedVersions.isFromIncompletePeer(write)) {
+                handleReissuedVersion(write, current);
+            }
             boolean canEncodeReason = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
             recordLoser(write, current, canEncodeReason ? Reason.RECOVERY : Reason.OTHER_SITE);
         } else {
             state.getContext().countEvent(StoreCounter.DUPLICATES);
         }
+    }
+
+    // A log holds one record per version. If two writes that share one both lose, their source records the second.
+    private void handleReissuedVersion(Mutation write, DocumentMetadata current) {
+        if (write.version().equals(current.version())) {
+            if (!write.kind().isBodyOmitted() || isAheadOfClock(write)) {
+                // The forgotten write then counts as unseen if a later write displaces it.
+                displacedVersions.unregisterArrival(write);
+            }
+        } else if (conflicts.hasRecord(write.key(), write.version()) && isOtherLoser(write)) {
+            displacedVersions.unregisterArrival(write);
+            displacedVersions.sendBack(write);
+        }
+    }
+
+    private boolean isOtherLoser(Mutation write) {
+        var conflict = conflicts.getRecord(write.key(), write.version());
+        if (write.kind().isBodyOmitted() || conflict.bodyState() != BodyState.PRESENT) {
+            return isAheadOfClock(write);
+        }
+        return conflict.loserDeleted() != write.kind().isTombstone()
+                || !state.getBodyDecoder().isSameContent(conflict.loserContent(), write.content());
+    }
+
+    // Without bodies to compare, an equal version means a replay of the same write, unless it has counted upward.
+    private boolean isAheadOfClock(Mutation write) {
+        return write.version().timestamp()
+                > Math.max(
+                        state.getValue(HeaderField.HYBRID_CLOCK),
+                        state.getContext().getWallNanos());
     }
 
     // A write of this site has seen the earlier ones that its history retains.

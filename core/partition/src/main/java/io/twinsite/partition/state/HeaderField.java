@@ -164,7 +164,13 @@ public sealed interface HeaderField {
     /** Whether the leader's history was confirmed when its leadership began. From cluster version 3. */
     Flag IS_HISTORY_CONFIRMED = new Flag(55);
 
-    int FIELD_COUNT = 56;
+    /** The {@link #CHANGE_SEQUENCE} when a leadership last began on disks that may be old. From cluster version 3. */
+    Sequence RESTART_CHANGE_SEQUENCE = new Sequence(56);
+
+    /** The {@link #HYBRID_CLOCK} at that time, which only later arrivals exceed, or 0. From cluster version 3. */
+    Timestamp RESTART_TIMESTAMP = new Timestamp(57);
+
+    int FIELD_COUNT = 58;
 
     int index();
 

@@ -100,6 +100,27 @@ class RepeatedRecoveryTest {
         assertThat(pair.describeConflicts()).isEmpty();
     }
 
+    /** The counterpart of the previous test, in which the record is the document's last copy. */
+    @Test
+    void recordsUndeletedDocumentThatBothSitesHadLost() {
+        pair.east.writeDocument("other", "purged");
+        pair.waitUntilConverged();
+        var olderBackup = pair.east.createBackup();
+        writeDocument(pair.east, "first");
+        var backup = pair.east.createBackup();
+        pair.east.restoreBackup(olderBackup);
+        pair.west.wipeDisks();
+        pair.waitUntilConverged();
+        pair.east.writeDocument("other", null);
+        pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
+        assertThat(pair.east.readDocuments()).isEmpty();
+
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).contains("RECOVERY first");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsNoAppliedWriteAsLostIfBackupPredatesWipeOfOtherSite(boolean isWrittenAtRestoredSite) {

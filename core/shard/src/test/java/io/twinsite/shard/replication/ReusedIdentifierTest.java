@@ -168,17 +168,9 @@ class ReusedIdentifierTest {
         assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
     }
 
-    /** The second leader cannot distinguish the write from one that was queued before the backup. */
     @Test
-    @ExpectedFailure(messagePattern = "Found duplicate")
     void issuesNoForgottenVersionToWriteQueuedBeforeFailover() {
-        writeFutureDocument(/* isOwnClockAhead= */ false);
-        restored.lockDocument("pallet", Duration.ofSeconds(2));
-        pair.advanceTime(Duration.ofMillis(200));
-        var backup = restored.createBackup();
-        restored.writeDocument("pallet", "forgotten");
-        pair.advanceTime(Duration.ofSeconds(3));
-        pair.waitUntilConverged();
+        var backup = forgetQueuedWrite();
 
         restored.restoreBackup(backup);
         restored.writeDocument("pallet", "new");
@@ -189,19 +181,147 @@ class ReusedIdentifierTest {
         assertUniqueVersions();
     }
 
-    /** No disk knows of the forgotten write, so the state equals that after a restart and a failover. */
+    /** Without a handshake, the second leader's disks may be a copy from which a holder's write is missing. */
     @Test
     @ExpectedFailure(messagePattern = "Found duplicate")
-    void issuesNoUnshippedVersionAfterUndetectedRestoreAndFailover() {
-        writeFutureDocument(/* isOwnClockAhead= */ false);
-        var backup = restored.createBackup();
+    void issuesNoForgottenVersionToWriteQueuedBeforeSecondRestart() {
+        reissueVersion(forgetQueuedWrite());
+        pair.waitUntilConverged();
+
+        assertUniqueVersions();
+    }
+
+    @Test
+    void recordsNewWriteWithReissuedVersion() {
+        reissueVersion(forgetQueuedWrite());
+        pair.waitUntilConverged();
+
+        assertThat(restored.readDocuments().get("pallet").body()).isEqualTo("forgotten");
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY new");
+    }
+
+    @Test
+    void recordsBothWritesWithReissuedVersionIfThirdReplacesThem() {
+        reissueVersion(forgetQueuedWrite());
+        restored.writeDocument("pallet", "third");
+        pair.waitUntilConverged();
+
+        assertThat(restored.readDocuments().get("pallet").body()).isEqualTo("third");
+        assertThat(pair.describeConflicts()).containsExactlyInAnyOrder("RECOVERY forgotten", "RECOVERY new");
+    }
+
+    @Test
+    void recordsWriteWithReissuedVersionOfRecordedLoser() {
+        var backup = createBackupWithLock();
         pair.setLinkStalled(true);
+        pair.west.writeDocument("pallet", "winner");
         restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofSeconds(3));
+        pair.waitUntilConverged();
+
+        reissueVersion(backup);
+        pair.waitUntilConverged();
+
+        assertThat(restored.readDocuments().get("pallet").body()).isEqualTo("winner");
+        assertThat(pair.describeConflicts()).containsExactlyInAnyOrder("OTHER_SITE forgotten", "RECOVERY new");
+    }
+
+    @Test
+    void recordsReplayOfRecordedLoserOnce() {
+        createBackupWithLock();
+        pair.setLinkStalled(true);
+        pair.west.writeDocument("pallet", "winner");
+        restored.writeDocument("pallet", "loser");
         pair.advanceTime(Duration.ofMillis(200));
-        restored.outgoingFrames.clear();
+        var backup = restored.createBackup();
+        pair.advanceTime(Duration.ofSeconds(3));
+        pair.waitUntilConverged();
 
         restored.restoreBackup(backup);
         pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("OTHER_SITE loser");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 3"})
+    void letsSiteWithMoreWritesWinAfterOneGap(boolean hasFailovers, int importCount) {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        restoreAndMerge();
+        restored.writeDocument("pallet", "gap");
+        pair.waitUntilConverged();
+
+        for (int round = 0; round < 3; round++) {
+            if (hasFailovers) {
+                restored.failOver();
+                pair.waitUntilConverged();
+            }
+            IntStream.range(0, importCount).forEach(_ -> restored.importDocument("pallet"));
+            assertThat(findConflictWinner()).as("winner of round %d", round).isEqualTo("west");
+        }
+    }
+
+    @Test
+    void addsNoGapToDocumentCreatedAfterMerge() {
+        restoreAndMerge();
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        restored.failOver();
+        pair.waitUntilConverged();
+
+        assertThat(findConflictWinner()).isEqualTo("west");
+    }
+
+    @Test
+    void addsOneGapPerLeadershipIfImportDatedCasFarAhead() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        restored.clockOffsetNanos = Duration.ofDays(1).toNanos();
+        long futureCas = restored.importDocument("pallet");
+        restored.clockOffsetNanos = 0;
+        restored.isSiteTimeConfirmed = true;
+        pair.advanceTime(Duration.ofSeconds(2));
+        restoreAndMerge();
+        restored.writeDocument("pallet", "gap");
+        pair.waitUntilConverged();
+
+        assertThat(List.of(findConflictWinner(), findConflictWinner())).containsOnly("west");
+        assertThat(restored.readDocuments().get("pallet").version().timestamp())
+                .isLessThan(futureCas - Duration.ofHours(1).toNanos());
+    }
+
+    @Test
+    void letsLaterWriteWinAboveFuturePurgeFloorAfterMerge() {
+        restored.isSiteTimeConfirmed = true;
+        pair.west.isSiteTimeConfirmed = true;
+        restored.writeDocument("purged", "purged");
+        restored.writeDocument("purged", null);
+        pair.advanceTime(Duration.ofSeconds(10));
+        assertThat(restored.readDocuments()).isEmpty();
+        restored.clockOffsetNanos = Duration.ofHours(-1).toNanos();
+        pair.west.clockOffsetNanos = restored.clockOffsetNanos;
+        pair.advanceTime(Duration.ofSeconds(2));
+        pair.west.writeDocument("pallet", "initial");
+        restoreAndMerge();
+
+        assertThat(List.of(findConflictWinner(), findConflictWinner())).containsOnly("west");
+    }
+
+    /** No disk knows of the forgotten write, so the state equals that after a restart and a failover. */
+    @Test
+    void issuesNoUnshippedVersionAfterUndetectedRestoreAndFailover() {
+        forgetUnshippedWrite();
+        restored.failOver();
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertUniqueVersions();
+    }
+
+    /** Only the CAS has skipped, as it does in an import under a wrong clock. */
+    @Test
+    @ExpectedFailure(messagePattern = "Found duplicate")
+    void issuesNoUnshippedVersionAfterUndetectedRestoreImportAndFailover() {
+        forgetUnshippedWrite();
+        restored.importDocument("pallet");
         restored.failOver();
         restored.writeDocument("pallet", "new");
         pair.waitUntilConverged();
@@ -411,6 +531,67 @@ class ReusedIdentifierTest {
         pair.waitUntilConverged();
 
         assertThat(restored.getCas("pallet")).isGreaterThan(removedCas);
+    }
+
+    private void forgetUnshippedWrite() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        var backup = restored.createBackup();
+        pair.setLinkStalled(true);
+        restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofMillis(200));
+        restored.outgoingFrames.clear();
+        restored.restoreBackup(backup);
+        pair.waitUntilConverged();
+    }
+
+    private PartitionHost.Backup createBackupWithLock() {
+        writeFutureDocument(/* isOwnClockAhead= */ false);
+        restored.lockDocument("pallet", Duration.ofSeconds(2));
+        pair.advanceTime(Duration.ofMillis(200));
+        return restored.createBackup();
+    }
+
+    /** Returns a backup that precedes a shipped write, and holds the lock behind which that write waited. */
+    private PartitionHost.Backup forgetQueuedWrite() {
+        var backup = createBackupWithLock();
+        restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofSeconds(3));
+        pair.waitUntilConverged();
+        return backup;
+    }
+
+    /** Stalls the link, and gives a write the version that follows the one in {@code backup}. */
+    private void reissueVersion(PartitionHost.Backup backup) {
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.writeDocument("pallet", "new");
+        pair.advanceTime(Duration.ofMillis(200));
+        restored.restoreBackup(restored.createBackup());
+        pair.advanceTime(Duration.ofSeconds(5));
+    }
+
+    /** Ends with a failover, because the host confirms its history only then. */
+    private void restoreAndMerge() {
+        pair.waitUntilConverged();
+        var backup = restored.createBackup();
+        restored.writeDocument("other", "forgotten");
+        pair.waitUntilConverged();
+        restoreUntilMergeStarts(backup);
+        pair.waitUntilConverged();
+        restored.failOver();
+        pair.waitUntilConverged();
+    }
+
+    /** Returns the body that survives one write at east and two later, concurrent ones at west. */
+    private String findConflictWinner() {
+        pair.setLinkStalled(true);
+        restored.writeDocument("pallet", "east");
+        pair.advanceTime(Duration.ofMillis(200));
+        pair.west.writeDocument("pallet", "intermediate");
+        pair.west.writeDocument("pallet", "west");
+        pair.advanceTime(Duration.ofMillis(200));
+        pair.waitUntilConverged();
+        return restored.readDocuments().get("pallet").body();
     }
 
     private void restoreUntilMergeStarts(PartitionHost.Backup backup) {
