@@ -13,20 +13,35 @@ from recovery_cluster import Cluster, log, require, run_scenario, wait_until
 REMAINING_NODES = ("west-2", "west-3", "west-4")
 
 
-def recover_without_unshipped_write(cluster: Cluster) -> None:
-    """Leaves the link cut, and west-1 and west-2 down with the write of the key `unshipped`."""
+def stop_third_node(cluster: Cluster) -> None:
     cluster.wait_until_healthy()
     cluster.run_command("cluster", "ok-to-stop", "west-3", "--wait=60s")
-    cluster.run_command("link", "cut")
-    cluster.stop_nodes("west-3", signal_number=signal.SIGKILL)
-    wait_until(lambda: cluster.send_request("west-1", "PUT", "/v1/documents/unshipped", b"1")[0] // 100 == 2, 60, "put")
-    cluster.stop_nodes("west-1", "west-2", signal_number=signal.SIGKILL)
+    cluster.stop_nodes("west-3")
+
+
+def has_pending_files(cluster: Cluster) -> bool:
+    return any(cluster.get_data_directory("west-1").glob("salvage/*.pending"))
+
+
+def recover_on_third_node(cluster: Cluster) -> None:
+    """Requires that all nodes of west are down. Leaves west-1 down, and replaces the disk of west-2."""
     cluster.start_nodes("west-3")
     recover = ("cluster", "recover", "--site=west")
     wait_until(lambda: "16 partitions of west" in cluster.run_command(*recover, check=False)[1], 60, "blocked site")
     cluster.run_command(*recover, "--yes", "--single-copy")
     cluster.wipe_disks("west-2")
     cluster.start_nodes("west-2")
+
+
+def recover_without_unshipped_write(cluster: Cluster) -> None:
+    """Leaves the link cut, and west-1 down with the write of the key `unshipped`."""
+    cluster.wait_until_healthy()
+    cluster.run_command("cluster", "ok-to-stop", "west-3", "--wait=60s")
+    cluster.run_command("link", "cut")
+    cluster.stop_nodes("west-3", signal_number=signal.SIGKILL)
+    wait_until(lambda: cluster.send_request("west-1", "PUT", "/v1/documents/unshipped", b"1")[0] // 100 == 2, 60, "put")
+    cluster.stop_nodes("west-1", "west-2", signal_number=signal.SIGKILL)
+    recover_on_third_node(cluster)
 
 
 def read_placement(cluster: Cluster) -> Any:
@@ -39,7 +54,7 @@ def detect_bug(arguments: argparse.Namespace) -> bool:
         recover_without_unshipped_write(cluster)
         cluster.start_nodes("west-1")
         cluster.run_command("cluster", "add-node", "west-4")
-        require(any(cluster.get_data_directory("west-1").glob("salvage/*.pending")), "west-1 has no pending file")
+        require(has_pending_files(cluster), "west-1 has no pending file")
         time.sleep(3)
         cluster.stop_nodes("west-1")
         cluster.fetch_json("west-3", "POST", "/v1/cluster/nodes/west-1/remove")

@@ -26,6 +26,7 @@ import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.EntryFragments;
+import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.LogPreview;
 import io.twinsite.partition.state.Snapshots;
 import io.twinsite.raft.ReadIndexCallback;
@@ -316,6 +317,11 @@ public final class Partition implements StateMachine {
     /** Returns whether this replica leads, and {@link SalvageReinserter#isReady}. */
     public boolean canReinsertItems() {
         return isServing() && requireLeader().getReinserter().isReady();
+    }
+
+    /** See {@link HeaderField#RETURNED_TIMESTAMP}. */
+    public long getReturnedTimestamp() {
+        return state.getHeader().getValue(HeaderField.RETURNED_TIMESTAMP);
     }
 
     /** See {@link SalvageReinserter#reinsertItems}. */

@@ -19,6 +19,7 @@ public final class ReinsertionGateway {
     private final LeaderRouter router;
     private final LocalReplicas replicas;
     private final Procedure<Key, Boolean> readyProcedure;
+    private final Procedure<Key, Long> returnedTimestampProcedure;
     private final Procedure<Batch, Integer> reinsertProcedure;
 
     record Batch(List<byte[]> items) {}
@@ -33,12 +34,22 @@ public final class ReinsertionGateway {
                 Key.class,
                 Boolean.class,
                 key -> hasDiskSpace() && replicas.visitLeader(router.getPartition(key), Partition::canReinsertItems));
+        returnedTimestampProcedure = new Procedure<>(
+                services,
+                "salvage.returned_timestamp",
+                Key.class,
+                Long.class,
+                key -> replicas.visitLeader(router.getPartition(key), Partition::getReturnedTimestamp));
         reinsertProcedure =
                 new Procedure<>(services, "salvage.reinsert", Batch.class, Integer.class, this::reinsertLocally);
     }
 
     boolean isLocalLeaderReady(Key key) {
         return router.callLeader(router.getLocalSite(), key, readyProcedure, key, POLICY);
+    }
+
+    long fetchReturnedTimestamp(Key key) {
+        return router.callLeader(router.getLocalSite(), key, returnedTimestampProcedure, key, POLICY);
     }
 
     /** Returns the length of the committed prefix of {@code items}, which belong to one partition. It may be 0. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,7 @@ public final class SalvageForwarder {
     private void forwardFile(PendingSalvageFile file) {
         Transfer transfer = transfers.computeIfAbsent(file, Transfer::new);
         try {
-            if (transfer.isLeaderReady() && transfer.sendRemainingItems()) {
+            if (transfer.sendRemainingItems()) {
                 file.deleteFile();
                 transfers.remove(file);
                 LOG.info(
@@ -69,6 +70,12 @@ public final class SalvageForwarder {
     /** The progress of one file. After a restart it begins again, which changes no document twice. */
     private final class Transfer {
         private final PendingSalvageFile file;
+
+        /** The members to which {@link #committedCount} refers. */
+        private PendingSalvageFile.@Nullable Layout layout;
+
+        private @Nullable Key firstKey;
+        private boolean areIntactItemsSent;
         private long committedCount;
         private long visitedCount;
         private long failureCount;
@@ -77,25 +84,49 @@ public final class SalvageForwarder {
             this.file = file;
         }
 
-        boolean isLeaderReady() {
-            var keys = new ArrayList<Key>();
-            boolean isEmpty = file.visitItems(item -> {
-                keys.add(item.getKey());
+        /** Returns whether the leader has committed every item. Throws after the intact items of a damaged file. */
+        boolean sendRemainingItems() throws IOException {
+            if (firstKey != null && !reinsertions.isLocalLeaderReady(firstKey)) {
                 return false;
-            });
-            return isEmpty || reinsertions.isLocalLeaderReady(keys.getFirst());
+            }
+            PendingSalvageFile.Layout currentLayout = file.readLayout();
+            if (!currentLayout.equals(layout)) {
+                restartTransfer(currentLayout);
+            }
+            areIntactItemsSent = areIntactItemsSent || firstKey == null || sendItems(currentLayout, firstKey);
+            if (areIntactItemsSent && currentLayout.isDamaged()) {
+                throw new IOException(
+                        "the file is damaged, and its intact items are reinserted: item_count=" + committedCount);
+            }
+            return areIntactItemsSent;
         }
 
-        /** Returns false if the leader has declined an item. */
-        boolean sendRemainingItems() {
-            var order = new WriteOrder(router.getLocalSite());
-            file.visitItems(item -> {
+        private void restartTransfer(PendingSalvageFile.Layout newLayout) {
+            layout = null;
+            firstKey = null;
+            areIntactItemsSent = false;
+            committedCount = 0;
+            file.visitItems(newLayout, item -> {
+                firstKey = item.getKey();
+                return false;
+            });
+            layout = newLayout;
+        }
+
+        /** Returns false if the leader of {@code key} has declined an item. */
+        private boolean sendItems(PendingSalvageFile.Layout members, Key key) {
+            // The order of the calls matters, because a merge raises the timestamp.
+            if (!reinsertions.isLocalLeaderReady(key)) {
+                return false;
+            }
+            var order = new WriteOrder(router.getLocalSite(), reinsertions.fetchReturnedTimestamp(key));
+            file.visitItems(members, item -> {
                 order.registerItem(item);
                 return true;
             });
             var batch = new ArrayList<SalvagedItem>();
             visitedCount = 0;
-            return file.visitItems(item -> addItem(batch, order.annotateItem(item))) && sendBatch(batch);
+            return file.visitItems(members, item -> addItem(batch, order.annotateItem(item))) && sendBatch(batch);
         }
 
         private boolean addItem(List<SalvagedItem> batch, SalvagedItem item) {

@@ -38,6 +38,7 @@ final class PlacementService {
     private final ReplicaControl control;
     private final PlacementCoordinator coordinator;
     private final Procedure<NodeId, Boolean> salvageQuery;
+    private final Procedure<NodeId, Boolean> holderQuery;
     private final Procedure<SalvageNotice, Boolean> salvageNotice;
     private final Set<Integer> removedNodes = new HashSet<>();
 
@@ -65,6 +66,12 @@ final class PlacementService {
                 this::createSalvageReport);
         this.salvageQuery = new Procedure<>(
                 services, "membership.has_pending_salvage", NodeId.class, Boolean.class, _ -> hasPendingSalvage());
+        this.holderQuery = new Procedure<>(
+                services,
+                "membership.confirm_pending_salvage",
+                NodeId.class,
+                Boolean.class,
+                _ -> confirmPendingSalvage());
         this.salvageNotice =
                 new Procedure<>(services, "membership.announce_salvage", SalvageNotice.class, Boolean.class, notice -> {
                     salvageHolders.recordNode(notice.node(), notice.hasPendingFiles());
@@ -104,6 +111,12 @@ final class PlacementService {
                 || !services.storage().getSalvage().listPendingFiles().isEmpty();
     }
 
+    /** Answers a node that lists this one as a holder. A reopened removal is listed even without files. */
+    private boolean confirmPendingSalvage() {
+        return hasPendingSalvage()
+                || (!isRemovalReopened && !services.storage().getSalvage().tryReportMissingFiles());
+    }
+
     private boolean isStaying(int node) {
         MemberTable.Entry entry = registry.getSiteEntries().get(node);
         return entry != null && MemberRoutes.isStaying(entry.state());
@@ -131,7 +144,7 @@ final class PlacementService {
 
     /** Asks the known holders again, because this node can miss a notice, and a restarted holder sends no last one. */
     void refreshSalvageHolders() {
-        salvageHolders.listNodes().forEach(this::querySalvage);
+        salvageHolders.listNodes().forEach(node -> querySalvage(holderQuery, node));
     }
 
     void storeSalvageHolders() {
@@ -195,7 +208,7 @@ final class PlacementService {
                 // Only a node that may need a salvage reopens its removal, and it is not connected yet.
                 salvageHolders.recordNode(node, true);
             } else if (entry.state() == MemberState.LEAVING) {
-                querySalvage(node);
+                querySalvage(salvageQuery, node);
             }
         });
     }
@@ -214,18 +227,18 @@ final class PlacementService {
         if (entry == null || entry.state() != MemberState.LEAVING) {
             return false;
         }
-        boolean isAnswerMissing = !querySalvage(node);
+        boolean isAnswerMissing = !querySalvage(salvageQuery, node);
         return isAnswerMissing || collectSalvageReports().holders().contains(node);
     }
 
     /** Returns false if the node got the query and has not answered. One that is down, or of release 0.2.0, cannot be asked. */
-    private boolean querySalvage(int nodeNumber) {
+    private boolean querySalvage(Procedure<NodeId, Boolean> query, int nodeNumber) {
         var node = new NodeId(services.self().site(), nodeNumber);
         if (!services.rpc().isConnected(node)) {
             return true;
         }
         try {
-            boolean hasPendingFiles = salvageQuery.callNode(node, node, SALVAGE_QUERY_TIMEOUT);
+            boolean hasPendingFiles = query.callNode(node, node, SALVAGE_QUERY_TIMEOUT);
             if (salvageHolders.recordNode(nodeNumber, hasPendingFiles) && hasPendingFiles) {
                 LOG.info("a removal waits until the node's salvage files are reinserted: node={}", node);
             }

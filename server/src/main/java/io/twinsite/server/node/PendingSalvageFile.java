@@ -3,18 +3,22 @@ package io.twinsite.server.node;
 import io.twinsite.files.Directories;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.SalvagedItem;
-import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** One discarded replica's items, each after its length, in gzip members. A negated length marks a conflict record that omits its winner's content, which equals the last one in the file. */
+/** One discarded replica's items, each after its length, in gzip members. A negated length marks a conflict record that omits its winner's content, which equals the last one in its member. */
 public record PendingSalvageFile(Path path) {
     static final String SUFFIX = ".pending";
+
+    /** {@code intactOffsets} are the starts of the intact members; {@code isDamaged} means that other bytes exist, or none at all. */
+    public record Layout(List<Long> intactOffsets, boolean isDamaged) {}
 
     record StoredItem(SalvagedItem item, boolean isWinnerOmitted) {
         Stream<byte[]> encodeItem() {
@@ -25,7 +29,7 @@ public record PendingSalvageFile(Path path) {
         }
     }
 
-    /** Tracks the last winner's content while a batch is written or a file is read. */
+    /** Tracks the last winner's content while a batch is written or read. */
     static final class WinnerDeduplicator {
         private WinnerContent lastWinner = WinnerContent.UNAVAILABLE;
 
@@ -61,17 +65,20 @@ public record PendingSalvageFile(Path path) {
         }
     }
 
-    /** Visits items until {@code visitor} returns false. Returns true, with every checksum verified, if it never did. */
-    public boolean visitItems(Predicate<SalvagedItem> visitor) {
-        var winners = new WinnerDeduplicator();
-        try (var file = Files.newByteChannel(path);
-                var input = new BufferedInputStream(new StrictGzipInputStream(file))) {
-            for (byte[] length = input.readNBytes(Integer.BYTES);
-                    length.length > 0;
-                    length = input.readNBytes(Integer.BYTES)) {
-                int signedLength = ByteBuffer.wrap(length).getInt();
-                var item = SalvagedItem.decode(input.readNBytes(Math.abs(signedLength)));
-                if (!visitor.test(winners.restoreWinner(new StoredItem(item, signedLength < 0)))) {
+    /** Verifies every member's checksum. */
+    public Layout readLayout() {
+        try (var file = new GzipMemberFile(path)) {
+            return file.readLayout();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Visits the items of the intact members in {@code layout} until {@code visitor} returns false. Returns true if it never did. */
+    public boolean visitItems(Layout layout, Predicate<SalvagedItem> visitor) {
+        try (var file = new GzipMemberFile(path)) {
+            for (long offset : layout.intactOffsets()) {
+                if (!file.visitMember(offset, content -> visitBatch(content, visitor))) {
                     return false;
                 }
             }
@@ -81,10 +88,24 @@ public record PendingSalvageFile(Path path) {
         }
     }
 
-    /** A damaged item can fail to decode before its checksum is reached. */
+    private static boolean visitBatch(InputStream input, Predicate<SalvagedItem> visitor) throws IOException {
+        var winners = new WinnerDeduplicator();
+        for (byte[] length = input.readNBytes(Integer.BYTES);
+                length.length > 0;
+                length = input.readNBytes(Integer.BYTES)) {
+            int signedLength = ByteBuffer.wrap(length).getInt();
+            var item = SalvagedItem.decode(input.readNBytes(Math.abs(signedLength)));
+            if (!visitor.test(winners.restoreWinner(new StoredItem(item, signedLength < 0)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     boolean isReadable() {
         try {
-            return visitItems(_ -> true);
+            Layout layout = readLayout();
+            return !layout.isDamaged() && visitItems(layout, _ -> true);
         } catch (RuntimeException _) {
             return false;
         }

@@ -31,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class SalvageDirectory implements SalvageStore {
     private static final Logger LOG = LoggerFactory.getLogger(SalvageDirectory.class);
     private static final String FILE_SUFFIX = ".ndjson.gz";
+    private static final String LOSS_REPORT_NAME = "pending-files-missing";
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_LOGGED_KEYS = 20;
 
@@ -47,6 +49,7 @@ public final class SalvageDirectory implements SalvageStore {
     private final Set<PendingSalvageFile> unreadableFiles = ConcurrentHashMap.newKeySet();
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("salvage").daemon().factory());
+    private @Nullable Future<?> lossReport;
 
     /** Deletes the files that a crash interrupted. Their replicas have discarded nothing yet. */
     SalvageDirectory(Path directory) {
@@ -93,6 +96,18 @@ public final class SalvageDirectory implements SalvageStore {
         return listPendingFiles().stream().filter(unreadableFiles::contains).toList();
     }
 
+    /**
+     * Call it if another node knows of pending files that this node lacks. A reinsertion leaves the directory, so without one
+     * the disk was replaced, and an empty copy then raises the alert. Returns false until that copy is durable.
+     */
+    public synchronized boolean tryReportMissingFiles() {
+        if (lossReport == null && !Files.isDirectory(directory)) {
+            LOG.warn("this node had pending salvage files; copy them from its previous disk: directory={}", directory);
+            lossReport = new ReplicaFiles(LOSS_REPORT_NAME).completeFile(/* unreadableCount= */ 1);
+        }
+        return lossReport == null || lossReport.isDone();
+    }
+
     private Stream<String> listFileNames() {
         return Stream.ofNullable(directory.toFile().list()).flatMap(Stream::of);
     }
@@ -113,9 +128,13 @@ public final class SalvageDirectory implements SalvageStore {
                     member.write(chunk);
                 }
             }
+            byte[] memberBytes = bytes.toByteArray();
+            if (name.endsWith(PendingSalvageFile.SUFFIX)) {
+                GzipMemberFile.tagMember(memberBytes, name);
+            }
             try (var file = openFile()) {
                 file.seek(sizeBytes);
-                file.write(bytes.toByteArray());
+                file.write(memberBytes);
             }
             sizeBytes += bytes.size();
         }

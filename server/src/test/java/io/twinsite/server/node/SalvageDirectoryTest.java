@@ -2,8 +2,8 @@ package io.twinsite.server.node;
 
 import static io.twinsite.model.Site.EAST;
 import static io.twinsite.model.Site.WEST;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
@@ -12,16 +12,17 @@ import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.SalvagedItem;
-import io.twinsite.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageDirectoryTest {
@@ -50,9 +51,7 @@ class SalvageDirectoryTest {
         file.completeFile(0).get();
 
         PendingSalvageFile pendingFile = directory.listPendingFiles().getFirst();
-        var items = new ArrayList<SalvagedItem>();
-        assertThat(pendingFile.visitItems(items::add)).isTrue();
-        assertThat(items)
+        assertThat(readItems(pendingFile))
                 .isEqualTo(Stream.concat(batch.stream(), batch.stream()).toList());
         assertThat(Files.size(pendingFile.path())).isLessThan(5 * WINNER_BYTES);
     }
@@ -82,7 +81,7 @@ class SalvageDirectoryTest {
     @ValueSource(ints = {0, 1, 2, WINNER_BYTES / 2})
     void reportsDamageInLaterBatch(int offsetInBatch, @TempDir Path path) throws Exception {
         var directory = new SalvageDirectory(path);
-        PendingSalvageFile file = createDamagedFile(directory, 1, offsetInBatch);
+        PendingSalvageFile file = createDamagedFile(path, 1, offsetInBatch);
 
         directory.verifyFile(file);
 
@@ -91,27 +90,58 @@ class SalvageDirectoryTest {
         assertThat(directory.listUnreadableFiles()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 10", "0, 50000", "1, -1", "1, -8", "1, 0", "1, 50000"})
+    void readsIntactBatchBesideDamagedOne(int batchIndex, int offsetInBatch, @TempDir Path path) throws Exception {
+        PendingSalvageFile file = createDamagedFile(path, batchIndex, offsetInBatch);
+
+        assertThat(file.readLayout().isDamaged()).isTrue();
+        assertThat(readItems(file)).as("items of the intact batch").containsExactly(createItem(createWinner(1)));
+    }
+
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*items of the intact batch.*")
-    void readsIntactBatchAfterDamagedOne(@TempDir Path path) throws Exception {
-        PendingSalvageFile file = createDamagedFile(new SalvageDirectory(path), 0, WINNER_BYTES / 2);
+    void readsBatchBetweenDamagedAndTruncatedOne(@TempDir Path path) throws Exception {
+        PendingSalvageFile file = createFile(path, createWinner(1), createWinner(2), createWinner(3));
+        byte[] bytes = Files.readAllBytes(file.path());
+        Arrays.fill(bytes, 0, WINNER_BYTES / 2, (byte) 0);
+        Files.write(file.path(), Arrays.copyOf(bytes, bytes.length - 1));
+
+        assertThat(readItems(file)).containsExactly(createItem(createWinner(2)));
+    }
+
+    @Test
+    void readsNoItemFromBodyInDamagedBatch(@TempDir Path path) throws Exception {
+        byte[] innerBytes = Files.readAllBytes(
+                createFile(path.resolve("inner"), WinnerContent.DELETED).path());
+        byte[] body = createWinner(1).content().body();
+        System.arraycopy(innerBytes, 0, body, WINNER_BYTES / 2, innerBytes.length);
+        PendingSalvageFile file = createFile(path, WinnerContent.of(Content.ofRaw(0, body)), createWinner(2));
+        byte[] bytes = Files.readAllBytes(file.path());
+        assertThat(new String(bytes, ISO_8859_1)).contains(new String(innerBytes, ISO_8859_1));
+        bytes[0] ^= 1;
+        Files.write(file.path(), bytes);
+
+        assertThat(readItems(file)).containsExactly(createItem(createWinner(2)));
+    }
+
+    private static List<SalvagedItem> readItems(PendingSalvageFile file) {
         var items = new ArrayList<SalvagedItem>();
+        assertThat(file.visitItems(file.readLayout(), items::add)).isTrue();
+        return items;
+    }
 
-        var _ = catchThrowable(() -> file.visitItems(items::add));
-
-        assertThat(items.contains(createItem(createWinner(1))))
-                .as("items of the intact batch")
-                .isTrue();
+    /** Writes one batch for each of {@code winners}. */
+    private static PendingSalvageFile createFile(Path path, WinnerContent... winners) throws Exception {
+        var directory = new SalvageDirectory(path);
+        var file = directory.createFile(0);
+        Stream.of(winners).forEach(winner -> file.appendItems(List.of(createItem(winner))));
+        file.completeFile(0).get();
+        return directory.listPendingFiles().getFirst();
     }
 
     /** Writes two equal batches, and flips a bit in one. */
-    private static PendingSalvageFile createDamagedFile(SalvageDirectory directory, int batchIndex, int offsetInBatch)
-            throws Exception {
-        var file = directory.createFile(0);
-        file.appendItems(List.of(createItem(createWinner(1))));
-        file.appendItems(List.of(createItem(createWinner(1))));
-        file.completeFile(0).get();
-        PendingSalvageFile pendingFile = directory.listPendingFiles().getFirst();
+    private static PendingSalvageFile createDamagedFile(Path path, int batchIndex, int offsetInBatch) throws Exception {
+        PendingSalvageFile pendingFile = createFile(path, createWinner(1), createWinner(1));
         byte[] bytes = Files.readAllBytes(pendingFile.path());
         bytes[batchIndex * bytes.length / 2 + offsetInBatch] ^= 1;
         Files.write(pendingFile.path(), bytes);

@@ -421,14 +421,67 @@ class SalvageReinsertionTest {
     }
 
     @Test
+    void recordsReplacedLoserThatWaitedBehindLockWhileLaterWriteWasShipped() {
+        Key key = keys.get(0);
+        putBody(EAST, key, "initial");
+        stopStaleNode();
+        queueWrite(key, new Update.Put(0, "first".getBytes(UTF_8)));
+        var secondWrite = new Request.Write(key, new Update.Put(0, "second".getBytes(UTF_8)), Condition.NONE, true);
+        assertThat(scenario.executeRequest(EAST, secondWrite)).isInstanceOf(Response.Queued.class);
+        putBody(EAST, keys.get(1), "shipped");
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        Runnable healLink = scenario.cutLink();
+        cluster.getScheduler().runFor(Duration.ofSeconds(35));
+        putBody(WEST, key, "winner");
+        recoverOnStaleNode();
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, key, "later");
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(conflict -> decodeBody(conflict.loserContent()))
+                .containsExactlyInAnyOrder("first", "second");
+    }
+
+    @Test
     void recordsReplacedLoserOfForkedDisk() {
         assertLosersOfForkedDiskAreRecorded(/* hasThirdBranch= */ false);
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s)losers of the forked disk.*first")
     void recordsReplacedLoserOfForkedDiskAfterSecondRestore() {
         assertLosersOfForkedDiskAreRecorded(/* hasThirdBranch= */ true);
+    }
+
+    /** The other site returns a write of the second disk, although it never received that disk's stream. */
+    @Test
+    void recordsLoserAgainAfterRestoreThatForgotItsReinsertion() {
+        putBody(EAST, keys.get(0), "initial");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        Runnable healLink = scenario.cutLink();
+        List<NodeDisks> oldDisks = copySite(EAST);
+        keys.subList(0, 2).forEach(key -> putBody(EAST, key, "unshipped"));
+        cluster.getScheduler().runFor(Duration.ofSeconds(15));
+        List<NodeDisks> forkedDisks = currentNodes.stream().map(this::copyDisks).toList();
+        putBody(WEST, keys.get(0), "winner");
+        healLink.run();
+
+        for (int index = 0; index < currentNodes.size(); index++) {
+            restoreEast(oldDisks);
+            cluster.getScheduler().runFor(Duration.ofSeconds(15));
+            if (index > 0) {
+                putBody(EAST, keys.get(0), "later");
+            }
+            currentNodes.get(index).replaceDisks(forkedDisks.get(index));
+            reinsertSalvagedItems(List.of(currentNodes.get(index)));
+
+            assertThat(listConflicts())
+                    .map(conflict -> decodeBody(conflict.loserContent()))
+                    .as("losers after restore %d", index + 1)
+                    .containsExactly("unshipped");
+        }
     }
 
     @Test
@@ -452,8 +505,51 @@ class SalvageReinsertionTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s)records of replaced versions.*RECOVERY")
     void recordsNoVersionThatQueuedWriteReplacesAfterRecovery() {
+        assertNoRecordOfVersionThatQueuedWriteReplaces();
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)records of replaced versions.*RECOVERY")
+    void recordsNoVersionFromTimeOfOtherQueueThatQueuedWriteReplaces() {
+        putBody(EAST, keys.get(1), "other");
+        queueWrite(keys.get(1), new Update.Put(0, "other".getBytes(UTF_8)));
+
+        assertNoRecordOfVersionThatQueuedWriteReplaces();
+    }
+
+    @Test
+    void recordsForgottenResultOfQueuedWriteThatFailsAfterRecovery() {
+        Key key = keys.get(0);
+        putBody(EAST, key, "initial");
+        long cas = ((Response.Found) scenario.executeRequest(EAST, new Request.Get(key, true)))
+                .document()
+                .metadata()
+                .cas();
+        long token = ((Response.LockGranted) scenario.executeRequest(EAST, new Request.Lock(key, 30_000))).token();
+        var put = new Update.Put(0, "forgotten".getBytes(UTF_8));
+        assertThat(scenario.executeRequest(EAST, new Request.Write(key, put, Condition.ofCas(cas), true)))
+                .isInstanceOf(Response.Queued.class);
+        stopStaleNode();
+        scenario.executeRequest(EAST, new Request.Unlock(key, token));
+        cluster.getScheduler().runFor(Duration.ofSeconds(1));
+        assertBody(key, "forgotten");
+        Runnable healLink = scenario.cutLink();
+        recoverOnStaleNode();
+        var holderPut = new Update.Put(0, "holder".getBytes(UTF_8));
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        assertThat(scenario.executeRequest(EAST, new Request.Write(key, holderPut, Condition.ofCas(token))))
+                .isInstanceOf(Response.Written.class);
+
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .contains("RECOVERY: forgotten < holder");
+    }
+
+    private void assertNoRecordOfVersionThatQueuedWriteReplaces() {
         putBody(EAST, keys.get(0), "initial");
         queueWrite(keys.get(0), new Update.Put(0, "queued".getBytes(UTF_8)));
         stopStaleNode();
@@ -491,6 +587,32 @@ class SalvageReinsertionTest {
                 .map(SalvageReinsertionTest::describeConflict)
                 .as("records of replaced versions")
                 .isEmpty();
+    }
+
+    @Test
+    void recordsVersionThatPrecedesReturnedWriteOfAnotherBranch() {
+        putBody(EAST, keys.get(0), "initial");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        List<NodeDisks> eastDisks = copySite(EAST);
+        List<NodeDisks> oldWestDisks = copySite(WEST);
+        putBody(EAST, keys.get(0), "forgotten");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        List<NodeDisks> newWestDisks = copySite(WEST);
+        restoreSite(WEST, oldWestDisks);
+        restoreSite(EAST, eastDisks);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(1), "returned");
+        cluster.getScheduler().runFor(Duration.ofSeconds(2));
+        restoreSite(EAST, eastDisks);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+        putBody(EAST, keys.get(0), "later");
+
+        restoreSite(WEST, newWestDisks);
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .contains("RECOVERY: forgotten < later");
     }
 
     @Test
@@ -615,8 +737,7 @@ class SalvageReinsertionTest {
         putBody(EAST, keys.get(0), "initial");
         cluster.getScheduler().runFor(Duration.ofSeconds(2));
         Runnable healLink = scenario.cutLink();
-        List<NodeDisks> oldDisks =
-                cluster.getNodes(EAST).stream().map(this::copyDisks).toList();
+        List<NodeDisks> oldDisks = copySite(EAST);
         List.of("first", "second").forEach(body -> putBody(EAST, keys.get(0), body));
         cluster.getScheduler().runFor(Duration.ofSeconds(15));
         NodeDisks forkedDisks = copyDisks(staleNode);
@@ -641,8 +762,16 @@ class SalvageReinsertionTest {
                 .containsExactlyInAnyOrder("first", "second");
     }
 
+    private List<NodeDisks> copySite(Site site) {
+        return cluster.getNodes(site).stream().map(this::copyDisks).toList();
+    }
+
     private void restoreEast(List<NodeDisks> disks) {
-        List<SimulatedNode> nodes = cluster.getNodes(EAST);
+        restoreSite(EAST, disks);
+    }
+
+    private void restoreSite(Site site, List<NodeDisks> disks) {
+        List<SimulatedNode> nodes = cluster.getNodes(site);
         var random = cluster.getScheduler().getRandom();
         nodes.forEach(node -> node.replaceDisks(disks.get(nodes.indexOf(node)).copyDurableState(random)));
         nodes.forEach(SimulatedNode::startProcess);
@@ -749,7 +878,8 @@ class SalvageReinsertionTest {
             node.startProcess();
             scenario.waitUntil(() -> !node.getSalvage().listFiles().isEmpty());
             List<SalvagedItem> file = node.getSalvage().listFiles().getFirst();
-            var order = new WriteOrder(EAST);
+            scenario.waitUntil(() -> waitForLeader().partition().canReinsertItems());
+            var order = new WriteOrder(EAST, waitForLeader().partition().getReturnedTimestamp());
             file.forEach(order::registerItem);
             var items = new ArrayList<>(file.stream()
                     .map(item -> SalvagedItem.decode(order.annotateItem(item).encode()))

@@ -25,7 +25,8 @@ public sealed interface SalvagedItem {
                         reader.readLong(),
                         reader.readBoolean(),
                         reader.readBoolean(),
-                        Lineage.decode(reader.readBytes()));
+                        Lineage.decode(reader.readBytes()),
+                        reader.hasRemaining() && reader.readBoolean());
             case Conflict.CODE ->
                 new Conflict(ConflictRecord.readFrom(reader), reader.readVarLong(), Lineage.decode(reader.readBytes()));
             default -> throw new MalformedDataException("unknown salvaged item: code=" + code);
@@ -40,10 +41,23 @@ public sealed interface SalvagedItem {
      * @param hasSuccessor whether a later write of the same replica replaces this one
      * @param isConditional whether this is a queued request whose condition can fail without a conflict record
      * @param lineage the write's branch and the replica's latest ones, at the time of the write or later
+     * @param isShipped whether the other site is known to have received this write or a later one of the replica's stream
      */
-    record Write(Mutation mutation, long seenTimestamp, boolean hasSuccessor, boolean isConditional, Lineage lineage)
+    record Write(
+            Mutation mutation,
+            long seenTimestamp,
+            boolean hasSuccessor,
+            boolean isConditional,
+            Lineage lineage,
+            boolean isShipped)
             implements SalvagedItem {
         private static final int CODE = 1;
+
+        /** Creates the item that a replica saves. */
+        public Write(
+                Mutation mutation, long seenTimestamp, boolean hasSuccessor, boolean isConditional, Lineage lineage) {
+            this(mutation, seenTimestamp, hasSuccessor, isConditional, lineage, /* isShipped= */ false);
+        }
 
         @Override
         public Key getKey() {
@@ -64,6 +78,9 @@ public sealed interface SalvagedItem {
             writer.writeBoolean(hasSuccessor);
             writer.writeBoolean(isConditional);
             writer.writeBytes(lineage.encode());
+            if (isShipped) {
+                writer.writeBoolean(true);
+            }
             return writer.toByteArray();
         }
     }

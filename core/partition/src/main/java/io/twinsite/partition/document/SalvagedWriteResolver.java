@@ -80,7 +80,9 @@ public final class SalvagedWriteResolver {
     private boolean hasLostToOtherSite(SalvagedItem.Write item, DocumentMetadata current) {
         Version version = item.mutation().version();
         Site peer = version.site().getPeer();
-        boolean mayBeShipped = version.timestamp() > state.getValue(HeaderField.RETAINED_TIMESTAMP)
+        // The interval alone proves nothing: its end may be of another branch, or have overtaken a queued write.
+        boolean mayBeShipped = item.isShipped()
+                && version.timestamp() > state.getValue(HeaderField.RETAINED_TIMESTAMP)
                 && version.timestamp() <= state.getValue(HeaderField.RETURNED_TIMESTAMP);
         // Without a lineage, the write may be retained after all.
         return !mayBeShipped

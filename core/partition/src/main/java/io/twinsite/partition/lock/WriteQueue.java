@@ -163,6 +163,7 @@ final class WriteQueue {
     }
 
     private void appendWrite(DeferredWrite write, byte[] value, int rewriteBytes) {
+        advanceBranchEnd(write);
         long oldDrainNanos = estimateDrainNanos();
         long position = lockRecord.tailPosition++;
         if (write.isDelete()) {
@@ -204,6 +205,21 @@ final class WriteQueue {
             }
             readAheadValues.add(row.value());
             expectedKey = DeferredWriteCodec.encodeKey(key, lockRecord.headPosition + readAheadValues.size());
+        }
+    }
+
+    /**
+     * A leadership that starts with a queue keeps the previous {@link HeaderField#BRANCH_END_TIMESTAMP}, so the partition's
+     * first queued write sets it. A limited branch may follow a restore that has yet to be detected.
+     */
+    private void advanceBranchEnd(DeferredWrite write) {
+        if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
+                && state.getValue(HeaderField.BRANCH_LIMIT) == 0
+                && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+            long arrivalLimit =
+                    write instanceof DeferredWrite.Local local ? local.arrivalTimestamp() - 1 : Long.MAX_VALUE;
+            state.setValueLazily(
+                    HeaderField.BRANCH_END_TIMESTAMP, Math.min(arrivalLimit, state.getValue(HeaderField.HYBRID_CLOCK)));
         }
     }
 

@@ -15,6 +15,10 @@ import java.util.Map;
 public final class WriteOrder {
     private final Site site;
     private final Map<Key, KeyState> statesByKey = new HashMap<>();
+    private final long returnedTimestamp;
+
+    /** The sequence of the replica's write at {@link #returnedTimestamp}. Without one, that write may be of another branch. */
+    private long shippedSequence = Mutation.NO_SEQUENCE;
 
     private static final class KeyState {
         long lastTimestamp;
@@ -22,8 +26,10 @@ public final class WriteOrder {
         long remoteTimestamp;
     }
 
-    public WriteOrder(Site site) {
+    /** {@code returnedTimestamp} is that of the latest forgotten write that the other site has returned, or 0. */
+    public WriteOrder(Site site, long returnedTimestamp) {
         this.site = site;
+        this.returnedTimestamp = returnedTimestamp;
     }
 
     /** Receives each item in the first pass. */
@@ -33,6 +39,9 @@ public final class WriteOrder {
             state.lastTimestamp = write.mutation().version().timestamp();
             state.remoteTimestamp =
                     Math.max(state.remoteTimestamp, write.mutation().vector().getEntry(site.getPeer()));
+            if (state.lastTimestamp == returnedTimestamp && shippedSequence == Mutation.NO_SEQUENCE) {
+                shippedSequence = write.mutation().sequence();
+            }
         }
     }
 
@@ -50,8 +59,12 @@ public final class WriteOrder {
         // A write that is older than one of the other site has lost to it, whatever followed.
         boolean hasSuccessor = state.lastTimestamp > timestamp
                 && write.mutation().version().isNewerThan(new Version(state.remoteTimestamp, site.getPeer()));
+        long sequence = write.mutation().sequence();
+        boolean isShipped = write.mutation().version().site() == site
+                && sequence != Mutation.NO_SEQUENCE
+                && sequence <= shippedSequence;
         return new SalvagedItem.Write(
-                write.mutation(), seenTimestamp, hasSuccessor, write.isConditional(), write.lineage());
+                write.mutation(), seenTimestamp, hasSuccessor, write.isConditional(), write.lineage(), isShipped);
     }
 
     private boolean isLocalVersion(Mutation write) {

@@ -40,26 +40,30 @@ final class SimulatedSalvageForwarder {
             node.getSalvage().deleteFile(file);
             return;
         }
-        var order = new WriteOrder(node.getId().site());
+        Optional<Replica> leaderReplica =
+                cluster.findLeader(new GroupId(node.getId().site(), file.partition()));
+        if (leaderReplica.isEmpty()) {
+            return;
+        }
+        var order = new WriteOrder(
+                node.getId().site(), leaderReplica.get().partition().getReturnedTimestamp());
         file.items().forEach(order::registerItem);
         List<SalvagedItem> batch = file.items().stream().map(order::annotateItem).toList().stream()
                 .skip(firstIndex)
                 .limit(MAX_BATCH_ITEM_COUNT)
                 .map(item -> SalvagedItem.decode(item.encode()))
                 .toList();
-        cluster.findLeader(new GroupId(node.getId().site(), file.partition()))
-                .map(Replica::node)
-                .ifPresent(leader -> sendMessage(
-                        node,
-                        leader,
-                        receiver -> receiver.queueInput(file.partition(), 0, shard -> {
-                            var partition = shard.findPartition(file.partition());
-                            if (partition != null && receiver.hasDiskSpace()) {
-                                partition.reinsertItems(
-                                        batch,
-                                        count -> sendMessage(leader, node, _ -> recordCommit(file, firstIndex, count)));
-                            }
-                        })));
+        SimulatedNode leader = leaderReplica.get().node();
+        sendMessage(
+                node,
+                leader,
+                receiver -> receiver.queueInput(file.partition(), 0, shard -> {
+                    var partition = shard.findPartition(file.partition());
+                    if (partition != null && receiver.hasDiskSpace()) {
+                        partition.reinsertItems(
+                                batch, count -> sendMessage(leader, node, _ -> recordCommit(file, firstIndex, count)));
+                    }
+                }));
     }
 
     private void recordCommit(SimulatedSalvageStore.PendingFile file, int firstIndex, int count) {

@@ -1,0 +1,50 @@
+package io.twinsite.distribution.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.config.NodeName;
+import io.twinsite.protocol.http.Alert;
+import io.twinsite.tools.report.Placements;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class WipedSalvageHolderIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    @Test
+    void alertsIfDiskWithPendingSalvageFilesIsReplaced() {
+        new SalvageScenario(CLUSTER).recoverWithoutUnshippedWrite();
+        CLUSTER.killAndEditDisk("west-2", "rm -r \"$1\"");
+        CLUSTER.startNodes("west-1", "west-2");
+        CLUSTER.runTwinsite("cluster", "ok-to-stop", "west-1", "--wait=60s").assertSuccess();
+        Conditions.waitUntilAsserted(() -> assertThat(listHolders()).containsExactly("west-1"));
+
+        CLUSTER.killAndEditDisk("west-1", "mv \"$1\" \"$1.old\"");
+        CLUSTER.startNodes("west-1");
+        CLUSTER.getLink().healLink();
+
+        Conditions.waitUntilAsserted(() -> assertThat(listHolders()).isEmpty());
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().alerts())
+                .map(Alert::cause)
+                .as("alerts after the disk's replacement")
+                .contains(Alert.Cause.WRITES_SALVAGED));
+        assertThat(CLUSTER.getLocalCluster()
+                        .getDataDirectory(NodeName.parse("west-1"))
+                        .resolve("salvage/pending-files-missing.ndjson.gz"))
+                .exists();
+
+        CLUSTER.killAndEditDisk("west-1", "cp \"$1.old\"/salvage/*.pending \"$1/salvage\"; rm \"$1\"/salvage/*.gz");
+        CLUSTER.startNodes("west-1");
+        CLUSTER.waitForDocument("east", "unshipped", "1");
+        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().alerts())
+                .noneMatch(alert -> alert.cause() == Alert.Cause.WRITES_SALVAGED));
+    }
+
+    private static List<String> listHolders() {
+        return Placements.readPlacement(CLUSTER.getClient("west")).nodesWithPendingSalvage();
+    }
+}
