@@ -56,3 +56,7 @@ In each row, the reachable nodes have identical disks in both histories, and the
 | A and B are copied. The group moves to D and E, which stop. A and B restart from the copies and C empty, without the link | D and E were never added. The site loses power, and C its disk |
 
 No reachable node can raise an alert either. The merge returns shipped writes. A disk that returns with the lost entries is a fork, and is salvaged.
+
+For the last row, waiting without a deadline beside an emptied voter was tried. `obsoleteMembershipWaitsForUnreachableMembers` then passed,
+but `RestartedReplicaTest.recoversFromSiteWidePowerLossWithOneEmptyDisk`, which is the row's second history, never served again. Waiting
+only for unreachable members of the site cannot help, because the copies can precede the addition of D and E.

@@ -9,7 +9,7 @@
 | A second disk returned a record that had been purged since the first, and logged a write that had landed and been replaced | The same | `ResolvedItems` keeps a row for each reinserted item | `reinsertsNoConflictRecordThatWasPurgedAfterEarlierDisk`, `recordsNoWriteThatEarlierDiskHasReinserted` |
 
 The first fix alone would have logged writes that the other site had applied, but not yet acknowledged. The merge therefore
-stores the latest forgotten write that it returns, and the forgotten writes up to that one get no further record
+stores the latest forgotten write that it returns, and the replaced writes [before it in its stream](third-branch-hides-replaced-loser.md) get no further record
 (`recordsNoReplacedWriteThatOtherSiteHasApplied`).
 
 **Cost.** A header field, and a permanent row of 15 bytes for each reinserted item, from cluster version 3.
@@ -18,9 +18,12 @@ stores the latest forgotten write that it returns, and the forgotten writes up t
 
 If the other site had applied a key's last salvaged write without acknowledging it, and this site has written the key again, that
 write gets a `recovery` record (`recordsNoLastWriteThatOtherSiteHasApplied` is expected to fail). The stored timestamp cannot
-suppress it: the write may be an unshipped one of a third branch, or one that waited behind a lock, and would then vanish. For the same
-reason, such a write's predecessors in that interval get no record. An exact rule needs the other site's position in the discarded
-stream, which the handshake erases if the stream is replaced first.
+suppress it: the write may be an unshipped one of a third branch, or one that waited behind a lock, and would then vanish. An exact rule needs
+the other site's position in the discarded stream, which the handshake erases if the stream is replaced first.
+
+**A failed attempt** skipped every replaced write that precedes the returned one in its own file. The test above then passed, but
+`recordsLoserAgainAfterRestoreThatForgotItsReinsertion` lost its record: a write that an earlier disk had reinserted is returned
+too, although the other site never received the writes before it.
 
 ## An insert below the purge floor is logged instead of landing
 

@@ -1,18 +1,24 @@
-# A third branch hides a salvaged write's loss
+# A returned write hid a salvaged write's loss
 
-**Found by** a review of the [salvage](salvage-open-cases.md), and shown in the simulator. Not fixed.
+**Found by** a review of the [salvage](salvage-open-cases.md). The second form was found during the fix, and shown on real processes.
 
-**Symptom.** With the link down, east writes a key twice, and west then writes it too. East is restored, ships other writes, is restored
-again, and writes the key. A disk from before the first restore returns. The second of its writes gets a record, but the first does not,
-although it lost to west's write too.
+**Symptom.** A key is written twice without the link, and the other site then writes it too. After a recovery, this site writes it again,
+and the disk with the two writes returns. The second gets a record, but the first does not. That took one of two histories:
 
-**Cause.** A write with a salvaged successor counts as shipped if it is no later than the latest forgotten write that the merge
-returned. Here that write belongs to another branch.
+1. The site was restored, shipped other writes, and was restored again.
+2. Both writes waited behind a lock while a later write to another key was shipped. One forced recovery suffices.
 
-**Why it is open.** East has the same state if the disk was a lagging replica of the second branch, and west had applied both
-writes before its own. Recording the first would then report an applied write as lost
-(`recordsNoReplacedWriteThatOtherSiteHasApplied`). The disk's lineage does not decide that, because its last branch has no end. The
-key's vector does, until east writes the key again. Keeping it would take a permanent row for every document that a merge returns, which
-for an emptied site is every document. That was not built.
+**Cause.** A write with a salvaged successor counted as shipped if it was no later than the latest forgotten write that the merge returned.
+That write can belong to another branch, and timestamps do not follow the stream's order.
 
-**Test.** `SalvageReinsertionTest.recordsReplacedLoserOfForkedDiskAfterSecondRestore`, which is expected to fail.
+**Fix.** The forwarder asks the leader for the returned timestamp. A write counts as shipped only if its own file holds the write
+with that timestamp, at the same or a later sequence. The condition is added to the earlier ones, so it can only add records.
+
+**Cost.** One more call for each file, and a trailing byte in a forwarded item, both from cluster version 3. A replica that lagged behind
+the returned write has no such evidence, so an applied write's predecessors share its [needless record](salvage-open-cases.md#still-open-the-last-unacknowledged-write).
+
+**Limit.** The returned write may have been reinserted from another copy of the file, before a second restore. The predecessor was logged
+then, and its record is lost with the site's other records. The second copy logs only the last write again.
+
+**Tests.** `SalvageReinsertionTest.recordsReplacedLoserOfForkedDiskAfterSecondRestore` and
+`recordsReplacedLoserThatWaitedBehindLockWhileLaterWriteWasShipped`, `reproductions/salvage_omits_queued_loser.py`.
