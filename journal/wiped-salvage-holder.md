@@ -9,7 +9,7 @@
   from the old disk are reinserted. `ok-to-stop` does not refuse a holder, because the upgrade that enables reinsertion must restart it.
 - **Limits.** A restored copy that already has `salvage/` is not detected. An operator who deletes that directory while a node that lists the
   holder is down gets one needless alert.
-- **Test.** `WipedSalvageHolderIT`, `reproductions/wiped_salvage_holder.py`.
+- **Test.** `WipedSalvageHolderIT`, `reproductions/wiped_salvage_holder.py`. `RestoredSalvageHolderIT` shows the first limit, and is expected to fail.
 
 ## Two leads that were no bugs
 

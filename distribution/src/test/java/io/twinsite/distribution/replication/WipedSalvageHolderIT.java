@@ -17,21 +17,7 @@ class WipedSalvageHolderIT {
 
     @Test
     void alertsIfDiskWithPendingSalvageFilesIsReplaced() {
-        new SalvageScenario(CLUSTER).recoverWithoutUnshippedWrite();
-        CLUSTER.killAndEditDisk("west-2", "rm -r \"$1\"");
-        CLUSTER.startNodes("west-1", "west-2");
-        CLUSTER.runTwinsite("cluster", "ok-to-stop", "west-1", "--wait=60s").assertSuccess();
-        Conditions.waitUntilAsserted(() -> assertThat(listHolders()).containsExactly("west-1"));
-
-        CLUSTER.killAndEditDisk("west-1", "mv \"$1\" \"$1.old\"");
-        CLUSTER.startNodes("west-1");
-        CLUSTER.getLink().healLink();
-
-        Conditions.waitUntilAsserted(() -> assertThat(listHolders()).isEmpty());
-        Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().alerts())
-                .map(Alert::cause)
-                .as("alerts after the disk's replacement")
-                .contains(Alert.Cause.WRITES_SALVAGED));
+        replaceHolderDiskAndRequireAlert(CLUSTER, "mv \"$1\" \"$1.old\"");
         assertThat(CLUSTER.getLocalCluster()
                         .getDataDirectory(NodeName.parse("west-1"))
                         .resolve("salvage/pending-files-missing.ndjson.gz"))
@@ -44,7 +30,25 @@ class WipedSalvageHolderIT {
                 .noneMatch(alert -> alert.cause() == Alert.Cause.WRITES_SALVAGED));
     }
 
-    private static List<String> listHolders() {
-        return Placements.readPlacement(CLUSTER.getClient("west")).nodesWithPendingSalvage();
+    static void replaceHolderDiskAndRequireAlert(TestCluster cluster, String replacementScript) {
+        new SalvageScenario(cluster).recoverWithoutUnshippedWrite();
+        cluster.killAndEditDisk("west-2", "rm -r \"$1\"");
+        cluster.startNodes("west-1", "west-2");
+        cluster.runTwinsite("cluster", "ok-to-stop", "west-1", "--wait=60s").assertSuccess();
+        Conditions.waitUntilAsserted(() -> assertThat(listHolders(cluster)).containsExactly("west-1"));
+
+        cluster.killAndEditDisk("west-1", replacementScript);
+        cluster.startNodes("west-1");
+        cluster.getLink().healLink();
+
+        Conditions.waitUntilAsserted(() -> assertThat(listHolders(cluster)).isEmpty());
+        Conditions.waitUntilAsserted(() -> assertThat(cluster.getStatus().alerts())
+                .map(Alert::cause)
+                .as("alerts after the disk's replacement")
+                .contains(Alert.Cause.WRITES_SALVAGED));
+    }
+
+    private static List<String> listHolders(TestCluster cluster) {
+        return Placements.readPlacement(cluster.getClient("west")).nodesWithPendingSalvage();
     }
 }
