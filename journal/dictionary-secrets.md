@@ -21,17 +21,8 @@ Repairs by earlier releases left no marker. If such a body is the last user of a
 
 **Cost.** About 0.5 s more background CPU per training, and bodies of fewer than three keys train no useful dictionary. On 20,000 documents of the standard workload, the mean compressed body was 260 bytes with the redaction and 262 without. A leader scans a partition that has changed at most every 5 minutes per 1,000 documents, and stops once it has seen every dictionary in use.
 
-## Values that documents shared
+**Still open.** A dictionary stays while one body of its partition uses it, and a running node's current dictionary returns with its next writes. Erasing a value from those needs a new dictionary, and a rewrite of every body that uses the old one, through the log at both sites. Nothing tells when a shared value's last document is gone, so all data would have to be rewritten periodically. That was not built.
 
-A dictionary stays while one body of its partition uses it, so it outlived a value that three documents had shared. Nothing tells when
-such a value's last document is gone. `SampleRedactor` therefore also replaces every number, every string value and whatever is
-not JSON. Only structure, literals and common member names remain.
+**A fix was built and undone.** It trained dictionaries on no value. The standard workload's bodies grew by 29%, and `BodyCompressionTest` passed only with a lower ratio. In an independent test with repeated addresses and terms, a write took 268 bytes on the link instead of 53, which divides the backlog that converges within 60 s on a capped link by five.
 
-**Cost.** On 20,000 documents of the standard workload, the mean compressed body grew from 262 to 337 bytes, on disk and on the link.
-With bodies of 300 bytes it grew from 94 to 125. Other formats lose more: an XML body of 115 bytes takes 83 instead of fewer than 38.
-`BodyCompressionTest` now expects half of its shipment's size instead of a third, and its second format is JSON.
-
-**Still open.** Member names, and the dictionaries of earlier releases, stay while a body uses them. Erasing those needs a rewrite of
-every such body through the log at both sites. That was not built.
-
-**Tests.** `DictionaryCollectorTest`, `RecordRepairTest.marksRawBodyFromOtherSite`, and `BodyCompressionTest.trainsNoDictionaryOnValuesOfSingleDocuments` and `removesDictionaryThatNoBodyUses`. `DictionaryCollectorTest.removesMemberNameOfDeletedDocumentsFromDictionaryInUse` is expected to fail.
+**Tests.** `DictionaryCollectorTest`, `RecordRepairTest.marksRawBodyFromOtherSite`, and `BodyCompressionTest.trainsNoDictionaryOnValuesOfSingleDocuments` and `removesDictionaryThatNoBodyUses`. `DictionaryCollectorTest.removesValueOfDeletedDocumentsFromDictionaryInUse` is expected to fail.

@@ -1,32 +1,25 @@
 package io.twinsite.partition.compression;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Removes all values, and the names that few documents share, from training samples. A dictionary outlives its documents. */
+/** Removes the content that few documents share from training samples, because a dictionary outlives its documents. */
 final class SampleRedactor {
     private static final int NGRAM_BYTES = Long.BYTES;
     private static final int MIN_SHARING_KEY_COUNT = 3;
     private static final double MIN_SHARING_KEY_FRACTION = 0.01;
 
-    /** A JSON string, whose group matches if it is a member's name, a literal, or a structural character. */
-    private static final Pattern JSON_TOKEN =
-            Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"?(\\s*+:)?|true|false|null|[{}\\[\\],:\\s]", Pattern.DOTALL);
-
     private SampleRedactor() {}
 
     /**
-     * Returns the bodies, with each byte in a value or outside the common n-grams replaced. The replacements have the
-     * distribution of the replaced bytes, from which zstd derives the dictionary's entropy tables.
+     * Returns the bodies, with each byte outside the common n-grams replaced. The replacements have the distribution of
+     * the replaced bytes, from which zstd derives the dictionary's entropy tables.
      */
     static byte[][] redactSamples(List<BodySample> samples) {
         long[] commonNgrams = findCommonNgrams(samples);
@@ -73,22 +66,6 @@ final class SampleRedactor {
                 offsets.clear(offset, offset + NGRAM_BYTES);
             }
         }
-        offsets.or(findValueOffsets(body));
-        return offsets;
-    }
-
-    /** Returns the offsets of the numbers and string values, and of whatever is not JSON. */
-    private static BitSet findValueOffsets(byte[] body) {
-        var offsets = new BitSet();
-        offsets.set(0, body.length);
-        JSON_TOKEN.matcher(new String(body, ISO_8859_1)).results().forEach(token -> {
-            if (body[token.start()] != '"' || token.group(1) != null) {
-                offsets.clear(token.start(), token.end());
-            } else {
-                offsets.clear(token.start());
-                offsets.set(token.end() - 1, body[token.end() - 1] != '"');
-            }
-        });
         return offsets;
     }
 

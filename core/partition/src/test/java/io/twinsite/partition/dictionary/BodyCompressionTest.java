@@ -31,7 +31,7 @@ class BodyCompressionTest {
     private static final String SHIPMENT =
             "{\"shipment\":%d,\"state\":\"IN_TRANSIT\",\"origin\":\"Rotterdam\",\"destination\":\"Chicago\",\"carrier\":\"Vireo Freight\",\"hazardous\":false}";
     private static final String INVOICE =
-            "{\"invoice_number\":%d,\"currency_code\":\"EUR\",\"payment_term_days\":30,\"vat_exempt\":true,\"purchase_order_reference\":null,\"paid_in_advance\":false}";
+            "<invoice number='%d'><currency>EUR</currency><payment-terms>thirty days net</payment-terms><vat-exempt/></invoice>";
 
     private final TestSite east = new TestSite(Site.EAST);
     private final TestSite west = new TestSite(Site.WEST);
@@ -39,7 +39,7 @@ class BodyCompressionTest {
 
     @Test
     void streamsCompressedBodiesAndReturnsRawOnesEverywhere() {
-        assertThat(readLastMutation().content().body()).hasSizeLessThan(lastBody.length() / 2);
+        assertThat(readLastMutation().content().body()).hasSizeLessThan(lastBody.length() / 3);
 
         TestStream.exchangeMutations(east, west);
 
