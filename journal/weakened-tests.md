@@ -50,6 +50,17 @@ Another developer, who also wrote none of them, judged the later changes against
 | `TiesScenario` | The longer wait is setup, and the count of ties that it requires is the same |
 | `SmallVolumes` | The retry repeats the harness's `mount` with a new measurement, and no request |
 
+## Third review
+
+Independent testers judged the last changes.
+
+| Change | Judgement |
+|---|---|
+| `BodyCompressionTest` accepted half of a body's size instead of a third | Weakened; undone with [its fix](dictionary-secrets.md) |
+| `RecoveryRecords` exempts the versions held before the latest disaster | The old checker was wrong, and a new test shows that this one can fail |
+| A planned run's burst starts after its initial wait | The old wait was wrong. The burst is as large, but planned runs have none during the boot |
+| `ChangeFeedIT` expects a client with embedded cursors to leave an isolated node | As strict: the case without lines is still checked |
+
 ## Seeded bugs
 
 `run.sh` took any failing seed for a catch, and `follow-delayed-claim` escaped 3,000 seeds. A catch now needs a test or seed that
