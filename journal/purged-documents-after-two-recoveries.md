@@ -26,6 +26,7 @@ true of both.
 An attempt without the record passed the first history's test, and in the second dropped the only copy of an acknowledged write
 silently (`recordsUndeletedDocumentThatBothSitesHadLost`). To tell them apart, a rebuild would have to copy the ancestry of the
 other site's branches, which the stream does not carry. That was not tried. If the older copy in the second history
-holds no write at all, the sites start as a new pair and know of no loss. A unit test of that variant dropped v without a record.
+holds no write at all, the sites start as a new pair and know of no loss. An independent test of that variant on real processes dropped v without a record.
+That is open, and no fix was tried; `recordsUndeletedDocumentThatPrecedesNewPair` is expected to fail.
 
 **Test.** `RepeatedRecoveryTest`.

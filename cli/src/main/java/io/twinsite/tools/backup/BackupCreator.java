@@ -18,7 +18,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,18 +69,23 @@ public record BackupCreator(
     }
 
     /**
-     * Returns whether the site has not gone backward since its last backup that lacks no earlier record. Sites that lost
-     * their disks together cannot declare the loss, so their log claims to be complete.
+     * Returns whether the site has not gone backward since any backup, back to one that lacks no earlier record. Sites that
+     * lost their disks together cannot declare the loss, so their log claims to be complete.
      */
     private boolean continuesLastConflictLog() throws IOException {
-        return directory.listIds().reversed().stream()
-                .flatMap(id -> directory.findManifest(id).stream())
-                .filter(manifest -> manifest.site().equals(site))
-                .flatMap(manifest -> Stream.ofNullable(manifest.contents()))
-                .filter(Manifest.Contents::supersedesEarlierConflictLogs)
-                .findFirst()
-                .filter(this::hasSameHistory)
-                .isPresent();
+        for (int id : directory.listIds().reversed()) {
+            Manifest manifest = directory.findManifest(id).orElse(null);
+            if (manifest == null || manifest.contents() == null) {
+                continue;
+            }
+            if (!manifest.site().equals(site) || !hasSameHistory(manifest.contents())) {
+                return false;
+            }
+            if (manifest.contents().supersedesEarlierConflictLogs()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean hasSameHistory(Manifest.Contents contents) {

@@ -265,6 +265,17 @@ class BackupTest {
     }
 
     @Test
+    void requiresOtherSitesBackupOfRecordsThatBothSitesLost() throws IOException {
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of())).isEmpty();
+        siteName = "west";
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of(), "lost"))
+                .isEmpty();
+
+        siteName = "east";
+        assertThat(backUpConflicts(/* isLogComplete= */ true, List.of())).containsExactly(2);
+    }
+
+    @Test
     void requiresNoBackupOfPurgedRecordsWithinOneHistory() throws IOException {
         var purge = new ConflictExportLine.PurgedRange("east", "2026-01-01T00:00:00Z", "2026-01-03T00:00:00Z", 1);
         var laterPurge = new ConflictExportLine.PurgedRange("east", purge.since(), "2026-01-04T00:00:00Z", 2);

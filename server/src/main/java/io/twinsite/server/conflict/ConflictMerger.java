@@ -36,6 +36,10 @@ final class ConflictMerger {
             return !entries.isEmpty() || nextCursor != null;
         }
 
+        private boolean hasEntryAt(byte[] position) {
+            return !entries.isEmpty() && Arrays.equals(getPosition(), position);
+        }
+
         private byte[] getPosition() {
             return entries.isEmpty()
                     ? requireNonNull(nextCursor)
@@ -49,7 +53,10 @@ final class ConflictMerger {
         return Math.clamp((long) (expectedCount + MARGIN_STANDARD_DEVIATIONS * Math.sqrt(expectedCount)), 1, limit);
     }
 
-    /** Returns the first {@code limit} records; fewer if they are large, or if {@code deadline} expires. */
+    /**
+     * Returns the first {@code limit} records; fewer if they are large, or if {@code deadline} expires. It returns one more if
+     * both sites hold a record at the last position, because the cursor covers both.
+     */
     static ConflictBatch mergeRuns(List<Run> initialRuns, int limit, Deadline deadline) {
         // At equal positions an entry comes first, because a cursor covers its own position.
         var runs = new PriorityQueue<>(Comparator.comparing(Run::getPosition, Arrays::compareUnsigned)
@@ -72,7 +79,9 @@ final class ConflictMerger {
             if (run.hasMore()) {
                 runs.add(run);
             }
-            if (!runs.isEmpty() && (entries.size() == limit || contentBytes >= MAX_CONTENT_BYTES)) {
+            if (!runs.isEmpty()
+                    && (entries.size() >= limit || contentBytes >= MAX_CONTENT_BYTES)
+                    && !runs.element().hasEntryAt(position)) {
                 return new ConflictBatch(entries, position);
             }
         }

@@ -56,6 +56,17 @@ class ConflictMergerTest {
         }
     }
 
+    @Test
+    void endsNoPageBetweenRecordsOfEqualPosition() {
+        var partition = new FakePartition(List.of(2, 4), 8, 0);
+
+        ConflictBatch batch = ConflictMerger.mergeRuns(
+                List.of(partition.readRun(null), partition.readRun(null)), 1, Deadline.fromNow(Duration.ofHours(1)));
+
+        assertThat(batch.entries()).map(entry -> (int) entry.position()[0]).containsExactly(2, 2);
+        assertThat(batch.nextCursor()).containsExactly(2);
+    }
+
     @Property(tries = 300)
     void pagesHoldEveryMatchingRecordOnceInOrder(
             @ForAll long seed, @ForAll @IntRange(min = 1, max = 30) int limit, @ForAll boolean hasDeadlineExpired) {

@@ -121,6 +121,26 @@ class RepeatedRecoveryTest {
         assertThat(pair.describeConflicts()).contains("RECOVERY first");
     }
 
+    @Test
+    @ExpectedFailure(messagePattern = "RECOVERY first")
+    void recordsUndeletedDocumentThatPrecedesNewPair() {
+        var olderBackup = pair.east.createBackup();
+        writeDocument(pair.east, "first");
+        var backup = pair.east.createBackup();
+        pair.west.wipeDisks();
+        pair.east.restoreBackup(olderBackup);
+        pair.waitUntilConverged();
+        pair.east.writeDocument("other", "purged");
+        pair.waitUntilConverged();
+        pair.east.writeDocument("other", null);
+        pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
+
+        pair.east.restoreBackup(backup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).contains("RECOVERY first");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsNoAppliedWriteAsLostIfBackupPredatesWipeOfOtherSite(boolean isWrittenAtRestoredSite) {
