@@ -22,3 +22,21 @@ then, and its record is lost with the site's other records. The second copy logs
 
 **Tests.** `SalvageReinsertionTest.recordsReplacedLoserOfForkedDiskAfterSecondRestore` and
 `recordsReplacedLoserThatWaitedBehindLockWhileLaterWriteWasShipped`, `reproductions/salvage_omits_queued_loser.py`.
+
+## Still open: a needless record of an applied queued write
+
+**Found by** an independent test of this fix, on real processes.
+
+**Symptom.** Two writes wait behind a lock while a later write to another key of the partition is shipped. The other site applies both,
+and this site crashes before it trims them. The other site overwrites the key. After `cluster recover`, the salvage gives the first
+write a `recovery` record, although the winner's vector covers it. The document is correct at both sites, and no write is lost.
+
+**Cause.** The returned timestamp is that of the other key's write. It overtook the queued writes and is trimmed, so the file lacks it,
+and `WriteOrder` marks no write as shipped. This is a cost of the fix above.
+
+**No fix was tried.** The file and the returned timestamp look the same in history 2, where the first write needs its record. Only the key's
+vector differs: here its entry for this site is the second write's timestamp. That does not prove that the first was shipped, because
+the reinsertion of the second from another disk sets the same entry. A needless record is safer than a missing one.
+
+**Tests.** `SalvageReinsertionTest.recordsNoAppliedQueuedWriteThatPrecedesTrimmedWrite` is expected to fail.
+`recordsNoQueuedWriteThatOtherSiteHasApplied` omits the other key's write, and passes.

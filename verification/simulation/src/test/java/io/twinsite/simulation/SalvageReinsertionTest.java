@@ -505,6 +505,17 @@ class SalvageReinsertionTest {
     }
 
     @Test
+    void recordsNoQueuedWriteThatOtherSiteHasApplied() {
+        assertNoRecordOfAppliedQueuedWrites(/* hasTrimmedLaterWrite= */ false);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "records of applied queued writes.*\\[\"RECOVERY: first < remote\"]")
+    void recordsNoAppliedQueuedWriteThatPrecedesTrimmedWrite() {
+        assertNoRecordOfAppliedQueuedWrites(/* hasTrimmedLaterWrite= */ true);
+    }
+
+    @Test
     void recordsNoVersionThatQueuedWriteReplacesAfterRecovery() {
         assertNoRecordOfVersionThatQueuedWriteReplaces();
     }
@@ -792,6 +803,42 @@ class SalvageReinsertionTest {
         putBody(EAST, keys.get(0), "later");
 
         reinsertSalvagedItems();
+    }
+
+    /** With {@code hasTrimmedLaterWrite}, the returned timestamp is that of a write which the salvage file lacks. */
+    private void assertNoRecordOfAppliedQueuedWrites(boolean hasTrimmedLaterWrite) {
+        Key key = keys.get(0);
+        putBody(EAST, key, "initial");
+        stopStaleNode();
+        long token = ((Response.LockGranted) scenario.executeRequest(EAST, new Request.Lock(key, 30_000))).token();
+        for (String body : List.of("first", "second")) {
+            var write = new Request.Write(key, new Update.Put(0, body.getBytes(UTF_8)), Condition.NONE, true);
+            assertThat(scenario.executeRequest(EAST, write)).isInstanceOf(Response.Queued.class);
+        }
+        if (hasTrimmedLaterWrite) {
+            putBody(EAST, keys.get(1), "trimmed");
+        }
+        cluster.getScheduler().runFor(Duration.ofSeconds(5));
+        Runnable restoreAcknowledgements =
+                cluster.getNetwork().addRule((sender, receiver, _) -> sender.site() == WEST && receiver.site() == EAST);
+        scenario.executeRequest(EAST, new Request.Unlock(key, token));
+        cluster.getScheduler().runFor(Duration.ofMillis(500));
+        assertBody(key, "second");
+        putBody(WEST, key, "remote");
+        recoverOnStaleNode();
+        restoreAcknowledgements.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+        reinsertSalvagedItems();
+
+        assertBody(key, "remote");
+        assertThat(currentNodes.getFirst().getSalvage().listWrites())
+                .map(write -> decodeBody(write.content()))
+                .containsExactly("first", "second");
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .as("records of applied queued writes")
+                .isEmpty();
     }
 
     private void createConflict(Key key) {
