@@ -5,4 +5,5 @@
 - **Cause.** A cursor in key order names the ID but not the site, so it covered both records.
 - **Fix.** A page does not end between them.
 - **Cost.** Such a page exceeds `limit` by one record.
+- **Limit.** A request by ID returns the answering site's record. By the code, an export of one key can still omit the second record if its first page, of 1 MiB, ends between the two; that was not run.
 - **Test.** `ConflictMergerTest.endsNoPageBetweenRecordsOfEqualPosition`.

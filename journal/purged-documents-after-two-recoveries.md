@@ -29,4 +29,8 @@ other site's branches, which the stream does not carry. That was not tried. If t
 holds no write at all, the sites start as a new pair and know of no loss. An independent test of that variant on real processes dropped v without a record.
 That is open, and no fix was tried; `recordsUndeletedDocumentThatPrecedesNewPair` is expected to fail.
 
+Without the delete, the same test left each site with only its own document. A source takes every branch of a lower generation
+for its own ancestor, and neither position was beyond the other's end, so no merge started. That is open too, no fix was tried,
+and `convergesAfterRestoreOfBackupThatPrecedesNewPair` is expected to fail.
+
 **Test.** `RepeatedRecoveryTest`.

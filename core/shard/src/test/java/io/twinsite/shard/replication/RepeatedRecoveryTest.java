@@ -124,14 +124,7 @@ class RepeatedRecoveryTest {
     @Test
     @ExpectedFailure(messagePattern = "RECOVERY first")
     void recordsUndeletedDocumentThatPrecedesNewPair() {
-        var olderBackup = pair.east.createBackup();
-        writeDocument(pair.east, "first");
-        var backup = pair.east.createBackup();
-        pair.west.wipeDisks();
-        pair.east.restoreBackup(olderBackup);
-        pair.waitUntilConverged();
-        pair.east.writeDocument("other", "purged");
-        pair.waitUntilConverged();
+        var backup = startNewPairAfterBackup();
         pair.east.writeDocument("other", null);
         pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
 
@@ -139,6 +132,33 @@ class RepeatedRecoveryTest {
         pair.waitUntilConverged();
 
         assertThat(pair.describeConflicts()).contains("RECOVERY first");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)to contain exactly.*other")
+    void convergesAfterRestoreOfBackupThatPrecedesNewPair() {
+        pair.east.restoreBackup(startNewPairAfterBackup());
+
+        pair.waitUntilConverged();
+
+        assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
+    }
+
+    /** Returns east's backup of "pallet", which both sites have then lost. They hold only "other". */
+    private PartitionHost.Backup startNewPairAfterBackup() {
+        var olderBackup = pair.east.createBackup();
+        writeDocument(pair.east, "first");
+        for (int index = 0; index < 3; index++) {
+            pair.east.failOver();
+            pair.waitUntilConverged();
+        }
+        var backup = pair.east.createBackup();
+        pair.west.wipeDisks();
+        pair.east.restoreBackup(olderBackup);
+        pair.waitUntilConverged();
+        pair.east.writeDocument("other", "new");
+        pair.waitUntilConverged();
+        return backup;
     }
 
     @ParameterizedTest
