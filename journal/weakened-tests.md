@@ -60,6 +60,8 @@ Independent testers judged the last changes.
 | `RecoveryRecords` exempts the versions held before the latest disaster | The old checker was wrong, and a new test shows that this one can fail |
 | A planned run's burst starts after its initial wait | The old wait was wrong. The burst is as large, but planned runs have none during the boot |
 | `ChangeFeedIT` expects a client with embedded cursors to leave an isolated node | As strict: the case without lines is still checked |
+| `SalvageDirectoryTest`, `SalvageReinsertionTest` after the fixes of damaged files and missing records | Stricter |
+| `ConflictFollowerTest` expects a retry without a cursor too | Intended, but no case of a permanent refusal was left. `stopsAtPermanentRefusal` is one |
 
 ## Seeded bugs
 

@@ -8,7 +8,7 @@
   lost its files. It creates `salvage/pending-files-missing.ndjson.gz`, which raises `writes_salvaged`. Files that are copied
   from the old disk are reinserted. `ok-to-stop` does not refuse a holder, because the upgrade that enables reinsertion must restart it.
 - **Limits.** A restored copy that already has `salvage/` is not detected. An operator who deletes that directory while a node that lists the
-  holder is down gets one needless alert.
+  holder is down gets one needless alert. An independent test emptied a holder during its removal, which then completed, so the alert left with the node (`WipedLeavingHolderIT`, expected to fail). No fix was tried for either case without an alert.
 - **Test.** `WipedSalvageHolderIT`, `reproductions/wiped_salvage_holder.py`. `RestoredSalvageHolderIT` shows the first limit, and is expected to fail.
 
 ## Two leads that were no bugs

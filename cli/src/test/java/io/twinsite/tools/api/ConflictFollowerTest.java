@@ -57,6 +57,16 @@ class ConflictFollowerTest {
 
     @Test
     @Timeout(60)
+    void stopsAtPermanentRefusal() throws IOException {
+        try (var node = new FakeNode(new Problem("Not Found", 404, ProblemCode.NOT_FOUND, "no such path"))) {
+            var follower = new ConflictFollower(node::createClusterFile, new ConflictCursors(null, false), _ -> {});
+
+            assertThatThrownBy(() -> follower.followSites(List.of("east"))).hasMessageContaining("no such path");
+        }
+    }
+
+    @Test
+    @Timeout(60)
     void asksOtherSiteOnceItsFirstNodeIsRemoved() throws IOException {
         try (var addedNode = new FakeNode(new ConflictFeedLine("east", 0, "7", null, null));
                 var westNode = new FakeNode(

@@ -30,13 +30,17 @@ class WipedSalvageHolderIT {
                 .noneMatch(alert -> alert.cause() == Alert.Cause.WRITES_SALVAGED));
     }
 
-    static void replaceHolderDiskAndRequireAlert(TestCluster cluster, String replacementScript) {
+    /** Leaves west-1 with pending salvage files, and the link cut. */
+    static void createHolder(TestCluster cluster) {
         new SalvageScenario(cluster).recoverWithoutUnshippedWrite();
         cluster.killAndEditDisk("west-2", "rm -r \"$1\"");
         cluster.startNodes("west-1", "west-2");
         cluster.runTwinsite("cluster", "ok-to-stop", "west-1", "--wait=60s").assertSuccess();
         Conditions.waitUntilAsserted(() -> assertThat(listHolders(cluster)).containsExactly("west-1"));
+    }
 
+    static void replaceHolderDiskAndRequireAlert(TestCluster cluster, String replacementScript) {
+        createHolder(cluster);
         cluster.killAndEditDisk("west-1", replacementScript);
         cluster.startNodes("west-1");
         cluster.getLink().healLink();

@@ -13,6 +13,7 @@ import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
+import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,6 +54,7 @@ class SalvageReinsertionTest {
             .toList();
     private final SimulatedNode staleNode = cluster.getNodes(EAST).getLast();
     private final List<SimulatedNode> currentNodes = cluster.getNodes(EAST).subList(0, 2);
+    private UnaryOperator<SalvagedItem> fileTransform = UnaryOperator.identity();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -422,6 +425,26 @@ class SalvageReinsertionTest {
 
     @Test
     void recordsReplacedLoserThatWaitedBehindLockWhileLaterWriteWasShipped() {
+        requireRecordsOfQueuedLosers();
+    }
+
+    /** A replica that is discarded before cluster version 3 has no lineage. */
+    @Test
+    @ExpectedFailure(messagePattern = "could not find the following elements:\\s+\\[\"first\"\\]")
+    void recordsReplacedLoserOfFileWithoutLineage() {
+        fileTransform = item -> item instanceof SalvagedItem.Write write
+                ? new SalvagedItem.Write(
+                        write.mutation(),
+                        write.seenTimestamp(),
+                        write.hasSuccessor(),
+                        write.isConditional(),
+                        Lineage.EMPTY)
+                : item;
+
+        requireRecordsOfQueuedLosers();
+    }
+
+    private void requireRecordsOfQueuedLosers() {
         Key key = keys.get(0);
         putBody(EAST, key, "initial");
         stopStaleNode();
@@ -929,6 +952,7 @@ class SalvageReinsertionTest {
             var order = new WriteOrder(EAST, waitForLeader().partition().getReturnedTimestamp());
             file.forEach(order::registerItem);
             var items = new ArrayList<>(file.stream()
+                    .map(fileTransform)
                     .map(item -> SalvagedItem.decode(order.annotateItem(item).encode()))
                     .toList());
             scenario.waitUntil(() -> {
