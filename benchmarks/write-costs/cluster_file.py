@@ -13,8 +13,12 @@ class Node:
     name: str
     site: str
     host: str
-    floor_port: int
+    kv_port: int
     http_url: str
+
+    @property
+    def floor_port(self) -> int:
+        return self.kv_port + FLOOR_PORT_OFFSET
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,6 @@ def read_cluster(directory: Path) -> Cluster:
     for site in document["sites"]:
         for node in site["nodes"]:
             host, kv_port = node["kv_address"].rsplit(":", 1)
-            nodes.append(Node(node["name"], site["name"], host, int(kv_port) + FLOOR_PORT_OFFSET, node["http_url"]))
+            nodes.append(Node(node["name"], site["name"], host, int(kv_port), node["http_url"]))
     ca_file = directory / document["ca_file"] if "ca_file" in document else None
     return Cluster(nodes, document["username"], document["password"], ca_file)

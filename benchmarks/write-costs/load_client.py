@@ -16,7 +16,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
-from cluster_file import Cluster, read_cluster
+from cluster_file import Cluster, Node, read_cluster
 from latency_floor import measure_floor
 from node_sampler import get_next_sample_time
 
@@ -74,18 +74,22 @@ def preload_documents(options: Namespace, cluster_directory: Path) -> None:
     raise SystemExit(f"the preload failed: exit_code={bench.returncode}")
 
 
-def scrape_histograms(cluster: Cluster) -> Counter[str]:
-    """Returns all nodes' sums by `HISTOGRAM UPPER_BOUND` and `HISTOGRAM sum`. Releases before 0.2.0 have none."""
+def fetch_metrics(cluster: Cluster, node: Node) -> str:
     credentials = base64.b64encode(f"{cluster.username}:{cluster.password}".encode()).decode()
     context = ssl.create_default_context(cafile=cluster.ca_file)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
     opener.addheaders = [("Authorization", f"Basic {credentials}")]
+    with opener.open(f"{node.http_url}/metrics", timeout=SCRAPE_TIMEOUT_SECONDS) as response:
+        return str(response.read().decode())
+
+
+def scrape_histograms(cluster: Cluster) -> Counter[str]:
+    """Returns all nodes' sums by `HISTOGRAM UPPER_BOUND` and `HISTOGRAM sum`. Releases before 0.2.0 have none."""
     totals: Counter[str] = Counter()
     for node in cluster.nodes:
-        with opener.open(f"{node.http_url}/metrics", timeout=SCRAPE_TIMEOUT_SECONDS) as response:
-            for name, suffix, labels, value in HISTOGRAM_PATTERN.findall(response.read().decode()):
-                bound = dict(LABEL_PATTERN.findall(labels)).get("le", suffix)
-                totals[f"{name} {bound}"] += round(float(value) * (1e6 if suffix == "sum" else 1))
+        for name, suffix, labels, value in HISTOGRAM_PATTERN.findall(fetch_metrics(cluster, node)):
+            bound = dict(LABEL_PATTERN.findall(labels)).get("le", suffix)
+            totals[f"{name} {bound}"] += round(float(value) * (1e6 if suffix == "sum" else 1))
     return totals
 
 

@@ -60,22 +60,31 @@ def read_thread(task_directory: Path) -> tuple[str, dict[str, int]]:
     }
 
 
-def fetch_allocated_bytes(pid: int) -> dict[str, int]:
-    """Returns the bytes that each thread ID has allocated, under any collector, as `jcmd Thread.print -e` does."""
+def run_attach_command(pid: int, command: str, *arguments: str) -> str:
+    """Uses the JVM's attach protocol: a version, a command and exactly three arguments. Starts no second JVM."""
     with socket.socket(socket.AF_UNIX) as connection:
         connection.connect(f"/tmp/.java_pid{pid}")
-        connection.sendall(b"1\0jcmd\0Thread.print -e\0\0\0")
-        dump = connection.makefile(errors="replace").read()
+        connection.sendall("\0".join(["1", command, *(*arguments, "", "", "")[:3], ""]).encode())
+        return connection.makefile(errors="replace").read()
+
+
+def fetch_allocated_bytes(pid: int) -> dict[str, int]:
+    """Returns the bytes that each thread ID has allocated, under any collector, as `jcmd Thread.print -e` does."""
+    dump = run_attach_command(pid, "jcmd", "Thread.print -e")
     return {thread_id: int(size) * UNIT_BYTES[unit] for size, unit, thread_id in ALLOCATION_PATTERN.findall(dump)}
 
 
-def read_sent_packets(pid: int) -> dict[str, int]:
-    """Returns the TCP segments, pure acknowledgements included, that each socket inode of the process has sent."""
+def read_sent_packets(pid: int, socket_filter: str = "") -> dict[str, int]:
+    """Returns the TCP segments, pure acknowledgements included, that each socket inode of the process has sent.
+
+    `socket_filter` is an expression of ss(8).
+    """
     targets = set()
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():
         with suppress(FileNotFoundError):
             targets.add(os.readlink(descriptor))
-    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--extended", "--numeric", "--oneline"], text=True)
+    command = ["ss", "--tcp", "--info", "--extended", "--numeric", "--oneline", *socket_filter.split()]
+    sockets = subprocess.check_output(command, text=True)
     return {inode: int(count) for inode, count in SOCKET_PATTERN.findall(sockets) if f"socket:[{inode}]" in targets}
 
 
