@@ -10,6 +10,7 @@ import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.TimeoutException;
 import com.couchbase.client.java.Cluster;
 import com.couchbase.client.java.Collection;
+import com.couchbase.client.java.json.JsonObject;
 import com.couchbase.client.java.kv.RemoveOptions;
 import com.couchbase.client.java.manager.bucket.BucketSettings;
 import com.couchbase.client.java.manager.user.Group;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.dao.DataRetrievalFailureException;
 import org.springframework.dao.OptimisticLockingFailureException;
 import org.springframework.data.annotation.Id;
@@ -84,10 +87,15 @@ class ApplicationCompatibilityIT {
         assertThrows(OptimisticLockingFailureException.class, () -> template.save(pallet));
     }
 
-    @Test
-    void springDataSavesNoEntityThatItReadUnderAnotherLock() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void springDataSavesNoEntityThatItReadUnderAnotherLock(boolean hasTypeKey) {
         var template = createTemplate();
-        savePallet(template);
+        if (hasTypeKey) {
+            savePallet(template);
+        } else {
+            east.insert(key, JsonObject.create().put("dock", 1));
+        }
         long token = east.getAndLock(key, LOCK_DURATION).cas();
         Pallet stale = template.findById(Pallet.class).one(key);
         Pallet projected =

@@ -78,7 +78,7 @@ class JavaSdkFailoverIT {
 
         CLUSTER.getNode("east-3").kill();
 
-        assertThat(keys).allMatch(key -> east.get(key).cas() == KvFrame.LOCKED_CAS);
+        assertThat(keys).allMatch(key -> east.exists(key).cas() == KvFrame.LOCKED_CAS);
         tokensByKey.forEach(
                 (key, token) -> east.replace(key, 2, replaceOptions().cas(token)));
         assertAllKeys(east, 2);

@@ -133,7 +133,8 @@ class JavaSdkIT {
         var deferredWrite = east.async().upsert(key, 2);
         waitForQueuedWrite();
 
-        assertThat(east.get(key).cas()).isEqualTo(KvFrame.LOCKED_CAS);
+        assertThat(east.get(key).cas()).isEqualTo(Long.MAX_VALUE);
+        assertThat(east.exists(key).cas()).isEqualTo(KvFrame.LOCKED_CAS);
         assertThrows(CasMismatchException.class, () -> east.unlock(key, token - 1));
         assertThat(deferredWrite).isNotDone();
         east.unlock(key, token);

@@ -16,41 +16,31 @@ import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
-import io.twinsite.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spring Data inserts an entity whose version is not positive, which undoes a delete by the lock's holder. */
 class LockedCasTest {
     private static final String ENTITY = "{\"_class\":\"Pallet\",\"dock\":7}";
 
-    @Test
-    void reportsPositiveCasOfLockedEntityToJavaSdk() {
-        assertThat(readLockedCas("java", ENTITY)).isEqualTo(Long.MAX_VALUE);
+    @ParameterizedTest
+    @ValueSource(strings = {ENTITY, "{\"dock\":7,\"type\":\"Pallet\"}", "{}", ""})
+    void reportsPositiveCasToJavaSdkForEveryBody(String body) {
+        assertThat(readLockedCas("java", KvOpcode.GET, body)).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test
-    void findsTypeKeyWhereverAnotherProgramHasPutIt() {
-        String body = "{\"manifest\": \"%s\", \"_class\" : \"Pallet\"}".formatted("x".repeat(100_000));
-
-        assertThat(readLockedCas("java", body)).isEqualTo(Long.MAX_VALUE);
+    void reportsSentinelToOtherClients() {
+        assertThat(readLockedCas("couchnode", KvOpcode.GET, ENTITY)).isEqualTo(KvFrame.LOCKED_CAS);
     }
 
     @Test
-    void reportsSentinelForOtherDocumentsAndClients() {
-        assertThat(readLockedCas("java", "")).isEqualTo(KvFrame.LOCKED_CAS);
-        assertThat(readLockedCas("java", "{\"dock\":7}")).isEqualTo(KvFrame.LOCKED_CAS);
-        assertThat(readLockedCas("couchnode", ENTITY)).isEqualTo(KvFrame.LOCKED_CAS);
+    void reportsSentinelToExistsOfJavaSdk() {
+        assertThat(readLockedCas("java", KvOpcode.GET_METADATA, ENTITY)).isEqualTo(KvFrame.LOCKED_CAS);
     }
 
-    @Test
-    @ExpectedFailure(messagePattern = "signed CAS of a locked document")
-    void reportsCasThatSpringDataTakesForExistingDocument() {
-        assertThat(readLockedCas("java", "{\"dock\":7,\"type\":\"Pallet\"}"))
-                .as("signed CAS of a locked document")
-                .isPositive();
-    }
-
-    private static long readLockedCas(String sdkName, String body) {
+    private static long readLockedCas(String sdkName, int opcode, String body) {
         var backend = new FakeBackend();
         var client = new EmbeddedClient(backend, KvLimits.createBudget(KvLimits.MAX_CONNECTION_BYTES));
         client.helloKey = "{\"a\":\"%s/3.13.1\",\"i\":\"1/1\"}".formatted(sdkName);
@@ -58,7 +48,7 @@ class LockedCasTest {
         var version = new Version(7, Site.EAST);
         var metadata = new DocumentMetadata(version, VersionVector.EMPTY, false, 7, 1, Attributes.EMPTY);
         var content = Content.ofRaw(0, body.getBytes(UTF_8));
-        client.sendFrame(client.createRequest(KvOpcode.GET, new byte[0], "key", new byte[0]));
+        client.sendFrame(client.createRequest(opcode, new byte[0], "key", new byte[0]));
 
         backend.answerRequest(
                 0, new Response.Found(new Document(Key.of("key"), metadata, content), /* locked= */ true, 0));

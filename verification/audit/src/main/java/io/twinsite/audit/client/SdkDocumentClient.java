@@ -109,7 +109,7 @@ public final class SdkDocumentClient implements DocumentClient, AutoCloseable {
         JsonNode metadata = Json.parseTree(new String(result.contentAsBytes(0), UTF_8));
         return new Response(
                 Outcome.OK,
-                result.cas(),
+                normalizeCas(result.cas()),
                 Json.parseVersion(metadata),
                 metadata.path("vector").path(request.site().getPeer().getName()).asLong(),
                 Bodies.identifyBody(result.contentAsBytes(1)),
@@ -121,7 +121,12 @@ public final class SdkDocumentClient implements DocumentClient, AutoCloseable {
     }
 
     private static Response convertResult(GetResult result) {
-        return Response.createSuccess(result.cas(), null, Bodies.identifyBody(result.contentAsBytes()));
+        return Response.createSuccess(normalizeCas(result.cas()), null, Bodies.identifyBody(result.contentAsBytes()));
+    }
+
+    /** The Java SDK's reads report a locked document with the largest positive CAS. */
+    private static long normalizeCas(long cas) {
+        return cas == Long.MAX_VALUE ? Response.LOCK_SENTINEL : cas;
     }
 
     private static Outcome classifyException(Request request, CouchbaseException exception) {
