@@ -29,3 +29,17 @@ Only a line could distinguish them, and A has asked for none. The same holds for
 
 Tests: `ChangeFeedIT.deliversWriteBetweenTwoRequestsFromNow`, `resumesAllPartitionsFromLastLineOfOneIfKindsOmitsStart`,
 `clientLeavesNodeThatIsCutOff`; `deliversWriteBetweenTwoRequestsFromNowIfKindsOmitsStart` is expected to fail.
+
+## Start lines for every client
+
+The argument above holds only while a client may decline the line. Each partition that starts at `now` therefore gets its `start`
+line whatever `kinds` says, as `lost` lines already did, and these lines precede all changes. A client that stores the cursor of
+every line needs no change; one that expects a key on every line must skip them.
+
+Refusing `now` with 400 unless `kinds` lists `start` was rejected: it would stop every such client, including those that the
+extra lines simply correct.
+
+No cursor embeds others any more, which removes up to 15 KB per line and the responses that waited at an isolated node. A stored
+cursor that embeds others is still accepted, and each embedded one is returned in a `start` line.
+
+Tests: `deliversWriteBetweenTwoRequestsFromNowIfKindsOmitsStart` passes; `resumesAllPartitionsFromCursorsThatEarlierReleaseEmbeddedInOne`.

@@ -1,24 +1,19 @@
 package io.twinsite.distribution.http;
 
 import static io.twinsite.distribution.http.ApiAssertions.assertProblem;
-import static io.twinsite.distribution.http.ApiAssertions.createRawRequest;
 import static io.twinsite.distribution.http.ApiAssertions.fetchLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.config.NodeName;
-import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ChangeJson.Kind;
 import io.twinsite.protocol.http.NodeFaults;
 import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -26,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,10 +56,11 @@ class ChangeFeedIT {
         var following = CompletableFuture.supplyAsync(
                 () -> client.streamLines(request, firstLine::complete), Thread::startVirtualThread);
         assertThat(firstLine).succeedsWithin(Conditions.TIMEOUT);
-        var followingFromNow = followPutsFromNow(new CompletableFuture<>());
-        var rawClient =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-        var followingWithoutLines = followImportsFromNow(rawClient);
+        var firstPutsLine = new CompletableFuture<String>();
+        var putsRequest = createRequest("put").setParameter("follow", true).setParameter("cursor", "now");
+        var followingFromNow = CompletableFuture.supplyAsync(
+                () -> client.streamLines(putsRequest, firstPutsLine::complete), Thread::startVirtualThread);
+        assertThat(firstPutsLine).succeedsWithin(Conditions.TIMEOUT);
 
         var startLine = new CompletableFuture<String>();
         var defaultRequest =
@@ -83,11 +80,7 @@ class ChangeFeedIT {
             }
             assertThat(fetchLines(siteClient, ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class))
                     .isNotEmpty();
-            assertThat(followingWithoutLines)
-                    .as("a response that its client cannot resume")
-                    .isNotDone();
         } finally {
-            rawClient.shutdownNow();
             client.fetchBytes(ApiRequest.put(ApiPaths.NODE_FAULTS).setJsonBody(NodeFaults.NONE));
             CLUSTER.waitUntilHealthy();
         }
@@ -108,7 +101,6 @@ class ChangeFeedIT {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "keys without start lines")
     void deliversWriteBetweenTwoRequestsFromNowIfKindsOmitsStart() {
         assertThat(readWriteBetweenRequests(ApiRequest.get(ApiPaths.CHANGES).setParameter("kinds", "put")))
                 .as("keys without start lines")
@@ -116,12 +108,13 @@ class ChangeFeedIT {
     }
 
     @Test
-    void resumesAllPartitionsFromLastLineOfOneIfKindsOmitsStart() {
-        var firstLine = new CompletableFuture<String>();
-        var _ = followPutsFromNow(firstLine);
-        ChangeJson first = ApiJson.fromString(firstLine.join(), ChangeJson.class);
+    void resumesAllPartitionsFromCursorsThatEarlierReleaseEmbeddedInOne() {
+        List<ChangeJson> startLines =
+                fetchLines(client, createRequest("put").setParameter("cursor", "now"), ChangeJson.class);
         cursors.clear();
-        cursors.put(first.partition(), first.cursor());
+        cursors.put(
+                startLines.getFirst().partition(),
+                startLines.stream().map(ChangeJson::cursor).collect(Collectors.joining("~")));
 
         CLUSTER.putDocument("east", "earlier", "{}");
         assertThat(resumePutsFromNow()).containsOnly("earlier");
@@ -195,34 +188,14 @@ class ChangeFeedIT {
                 .toList();
     }
 
-    /** Writes the key {@code earlier} until {@code firstLine} is complete, and returns the open response. */
-    private CompletableFuture<?> followPutsFromNow(CompletableFuture<String> firstLine) {
-        var request = ApiRequest.get(ApiPaths.CHANGES)
-                .setParameter("follow", true)
-                .setParameter("kinds", "put")
-                .setParameter("cursor", "now");
-        var response = CompletableFuture.supplyAsync(
-                () -> client.streamLines(request, firstLine::complete), Thread::startVirtualThread);
-        Conditions.waitUntil("the response from now is open", () -> {
-            CLUSTER.putDocument("east", "earlier", "{}");
-            return firstLine.isDone();
-        });
-        return response;
-    }
-
-    /** Returns an open response that gets no line. The JDK's client shows when its headers have arrived. */
-    private static CompletableFuture<?> followImportsFromNow(HttpClient rawClient) {
-        var request = createRawRequest(
-                CLUSTER.getClusterFile(), "east-1", ApiPaths.CHANGES + "?follow=true&kinds=import&cursor=now");
-        var lines = rawClient.sendAsync(request, BodyHandlers.ofLines()).join().body();
-        return CompletableFuture.supplyAsync(lines::toList, Thread::startVirtualThread);
-    }
-
     private List<String> resumePutsFromNow() {
         var request = ApiRequest.get(ApiPaths.CHANGES)
                 .setParameter("kinds", "put")
                 .setParameter("cursor", "now," + String.join(",", cursors.values()));
-        return readChanges(request).stream().map(ChangeJson::key).toList();
+        return readChanges(request).stream()
+                .filter(line -> line.kind() != Kind.START)
+                .map(ChangeJson::key)
+                .toList();
     }
 
     private List<ChangeJson> readChanges(String kinds) {

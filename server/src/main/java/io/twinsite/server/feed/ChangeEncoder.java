@@ -26,16 +26,11 @@ final class ChangeEncoder {
     private static final SerializableString CAS = new SerializedString("cas");
     private static final SerializableString COALESCED = new SerializedString("coalesced");
 
-    /** Exceeds the longest cursor that embeds no other. */
+    /** Exceeds the longest cursor. */
     private static final int MAX_TEXT_LENGTH = 128;
 
     private final StringBuilder text = new StringBuilder(MAX_TEXT_LENGTH);
-    private final EmbeddedCursors embeddedCursors;
-    private char[] characters = new char[MAX_TEXT_LENGTH];
-
-    ChangeEncoder(EmbeddedCursors embeddedCursors) {
-        this.embeddedCursors = embeddedCursors;
-    }
+    private final char[] characters = new char[MAX_TEXT_LENGTH];
 
     /** {@code cursor} replaces that of {@code change}. */
     void writeChange(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) {
@@ -75,7 +70,6 @@ final class ChangeEncoder {
         generator.writeNumber(partition);
         generator.writeFieldName(CURSOR);
         FeedRequest.appendCursor(text, partition, cursor);
-        embeddedCursors.appendToLineCursor(text, partition);
         flushText(generator);
         generator.writeFieldName(KEY);
         if (key == null) {
@@ -110,9 +104,6 @@ final class ChangeEncoder {
 
     private void flushText(JsonGenerator generator) throws IOException {
         int length = text.length();
-        if (length > characters.length) {
-            characters = new char[length];
-        }
         text.getChars(0, length, characters, 0);
         text.setLength(0);
         generator.writeString(characters, 0, length);

@@ -73,10 +73,7 @@ public final class ChangeFeedRoutes {
     }
 
     private ApiResponse streamChanges(ApiRequest apiRequest) {
-        return streamFeed(
-                apiRequest,
-                changeBudget,
-                request -> new DocumentFeed(reader, request, services.storage().getClusterVersion()));
+        return streamFeed(apiRequest, changeBudget, request -> new DocumentFeed(reader, request));
     }
 
     private ApiResponse streamConflicts(ApiRequest apiRequest) {

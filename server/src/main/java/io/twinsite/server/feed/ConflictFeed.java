@@ -94,10 +94,14 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
     }
 
     @Override
-    public void writePage(LineStream stream, int partition, @Nullable ChangeCursor previousCursor, Page page) {
+    public void writeStart(LineStream stream, int partition, ChangeCursor cursor) {
+        writeLine(stream, partition, new Item(cursor, null, null));
+    }
+
+    @Override
+    public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, Page page) {
         if (page.items().isEmpty()) {
-            // A client that starts at the end needs this cursor to resume without missing a record.
-            writeLine(stream, partition, new Item(page.nextCursor(), null, null));
+            writeStart(stream, partition, page.nextCursor());
         }
         for (int index = 0; index < page.items().size(); index++) {
             Item item = page.items().get(index);

@@ -1,6 +1,5 @@
 package io.twinsite.server.feed;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
@@ -23,12 +22,9 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     private final FeedReader reader;
     private final FeedRequest request;
-    private final EmbeddedCursors embeddedCursors;
-    private final ChangeEncoder encoder;
+    private final ChangeEncoder encoder = new ChangeEncoder();
 
-    DocumentFeed(FeedReader reader, FeedRequest request, ClusterVersion clusterVersion) {
-        this.embeddedCursors = new EmbeddedCursors(request.embeddedCursors(), clusterVersion);
-        this.encoder = new ChangeEncoder(embeddedCursors);
+    DocumentFeed(FeedReader reader, FeedRequest request) {
         this.reader = reader;
         this.request = request;
     }
@@ -61,19 +57,15 @@ final class DocumentFeed implements Feed<ChangePage> {
         return reader.isUnchanged(partition, cursor);
     }
 
+    @Override
+    public void writeStart(LineStream stream, int partition, ChangeCursor cursor) {
+        encoder.writeStart(stream.getGenerator(), partition, cursor);
+        stream.endLine();
+    }
+
     // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
     @Override
-    public void writePage(LineStream stream, int partition, @Nullable ChangeCursor previousCursor, ChangePage page) {
-        if (previousCursor == null) {
-            // The page at a partition's end is empty.
-            if (request.includesStartLines()) {
-                encoder.writeStart(stream.getGenerator(), partition, page.nextCursor());
-                stream.endLine();
-            } else {
-                embeddedCursors.addStartCursor(partition, page.nextCursor());
-            }
-            return;
-        }
+    public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, ChangePage page) {
         page.lostRecords().forEach(lost -> {
             // Only the page's last line may advance the cursor.
             boolean isLastLine = page.changes().isEmpty() && page.lostRecords().size() == 1;
@@ -94,11 +86,6 @@ final class DocumentFeed implements Feed<ChangePage> {
                 stream.endLine();
             }
         }
-    }
-
-    @Override
-    public boolean isResumable() {
-        return !embeddedCursors.hasUnsentCursors();
     }
 
     private boolean isRequested(Change change) {

@@ -27,14 +27,11 @@ interface Feed<P extends FeedPage> {
 
     long estimatePageBytes(P page);
 
-    /** Returns whether the client has a cursor for every partition, so that a truncation makes it miss nothing. */
-    default boolean isResumable() {
-        return true;
-    }
-
     /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
     boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);
 
-    /** {@code previousCursor} is null for the first page of a partition that starts at its end. */
-    void writePage(LineStream stream, int partition, @Nullable ChangeCursor previousCursor, P page);
+    /** Writes the line with the cursor from which a client resumes {@code partition} until it has had another line. */
+    void writeStart(LineStream stream, int partition, ChangeCursor cursor);
+
+    void writePage(LineStream stream, int partition, ChangeCursor previousCursor, P page);
 }

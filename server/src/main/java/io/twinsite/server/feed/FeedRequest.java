@@ -22,24 +22,24 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a change feed request.
  *
  * @param partitions null for the partitions that this node leads
- * @param includesStartLines whether {@code kinds} is absent or lists {@code start}
- * @param cursors includes the embedded cursors of the partitions that have none of their own
- * @param embeddedCursors those embedded cursors, by the partition whose cursor held them; empty unless {@code startsNow}
+ * @param cursors includes {@code embeddedCursors}
+ * @param embeddedCursors the cursors that release 0.3.0 embedded in those of other partitions, for the partitions that have
+ *     none of their own; empty unless {@code startsNow}
  * @param startsNow whether a partition without a cursor starts at its end instead of its beginning
  * @param heartbeat the interval between empty lines; zero for none
  */
 record FeedRequest(
         @Nullable Set<Integer> partitions,
         Set<Change.Kind> kinds,
-        boolean includesStartLines,
         Map<Integer, ChangeCursor> cursors,
-        Map<Integer, Map<Integer, ChangeCursor>> embeddedCursors,
+        Map<Integer, ChangeCursor> embeddedCursors,
         boolean startsNow,
         boolean follow,
         Duration heartbeat) {
     private static final String LED_PARTITIONS = "led";
     private static final String NOW = "now";
     private static final String START_KIND = "start";
+    private static final String EMBEDDING_SEPARATOR = "~";
     private static final Pattern CURSOR = Pattern.compile("(\\d{1,9})\\.(.+)");
 
     static FeedRequest fromParameters(Parameters parameters, int partitionCount) {
@@ -49,26 +49,17 @@ record FeedRequest(
                 parameters.findValue("cursor", FeedRequest::splitList).orElse(List.of());
         Map<Integer, ChangeCursor> resumeCursors = parseCursors(
                 cursors.stream()
-                        .map(text -> text.split(EmbeddedCursors.SEPARATOR, 2)[0])
+                        .map(text -> text.split(EMBEDDING_SEPARATOR, 2)[0])
                         .toList(),
                 partitionCount);
         // Without "now", omitting a partition's cursor selects its beginning.
-        Map<Integer, Map<Integer, ChangeCursor>> embeddedCursors = cursors.contains(NOW)
-                ? parseEmbeddedCursors(cursors, resumeCursors.keySet(), partitionCount)
-                : Map.of();
-        embeddedCursors.values().stream()
-                .flatMap(embedded -> embedded.entrySet().stream())
-                .forEach(entry -> resumeCursors.merge(
-                        entry.getKey(),
-                        entry.getValue(),
-                        BinaryOperator.minBy(Comparator.comparingLong(ChangeCursor::sequence))));
+        Map<Integer, ChangeCursor> embeddedCursors =
+                parseEmbeddedCursors(cursors.contains(NOW) ? cursors : List.of(), partitionCount);
+        embeddedCursors.keySet().removeAll(resumeCursors.keySet());
+        resumeCursors.putAll(embeddedCursors);
         return new FeedRequest(
                 partitions.equals(LED_PARTITIONS) ? null : parsePartitions(partitions, partitionCount),
                 parameters.findValue("kinds", FeedRequest::parseKinds).orElse(Set.of(Change.Kind.values())),
-                parameters
-                        .findValue("kinds", FeedRequest::splitList)
-                        .map(kinds -> kinds.contains(START_KIND))
-                        .orElse(true),
                 resumeCursors,
                 embeddedCursors,
                 cursors.contains(NOW),
@@ -103,19 +94,14 @@ record FeedRequest(
         return cursors;
     }
 
-    private static Map<Integer, Map<Integer, ChangeCursor>> parseEmbeddedCursors(
-            List<String> texts, Set<Integer> partitionsWithCursor, int partitionCount) {
-        var embeddedCursors = new HashMap<Integer, Map<Integer, ChangeCursor>>();
+    private static Map<Integer, ChangeCursor> parseEmbeddedCursors(List<String> texts, int partitionCount) {
+        var embeddedCursors = new HashMap<Integer, ChangeCursor>();
         for (String text : texts) {
-            List<String> parts = List.of(text.split(EmbeddedCursors.SEPARATOR, -1));
-            var embedded = parseCursors(parts.subList(1, parts.size()), partitionCount);
-            embedded.keySet().removeIf(partitionsWithCursor::contains);
-            // A later cursor of the same partition replaces an earlier one, with the cursors that it embeds.
-            parseCursors(parts.subList(0, 1), partitionCount)
-                    .keySet()
-                    .forEach(partition -> embeddedCursors.put(partition, embedded));
+            List<String> parts = List.of(text.split(EMBEDDING_SEPARATOR, -1));
+            parseCursors(parts.subList(1, parts.size()), partitionCount)
+                    .forEach((partition, cursor) -> embeddedCursors.merge(
+                            partition, cursor, BinaryOperator.minBy(Comparator.comparingLong(ChangeCursor::sequence))));
         }
-        embeddedCursors.values().removeIf(Map::isEmpty);
         return embeddedCursors;
     }
 

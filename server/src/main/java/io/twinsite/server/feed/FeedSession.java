@@ -82,6 +82,7 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
 
     /** Writes pages until all are delivered or, when following, until {@code shouldStop} or a disconnect. */
     void streamPages(LineStream stream, BooleanSupplier shouldStop) {
+        writeStartLines(stream);
         long intervalMillis = MIN_POLL_INTERVAL_MILLIS;
         var nextHeartbeat = Deadline.fromNow(request.heartbeat());
         while (true) {
@@ -107,6 +108,18 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
         pollReservation.close();
     }
 
+    // These precede all other lines, so a client that has had any change can resume every partition.
+    private void writeStartLines(LineStream stream) {
+        request.embeddedCursors().forEach((partition, cursor) -> feed.writeStart(stream, partition, cursor));
+        for (Feed.Result<P> result : undeliveredResults) {
+            result.pages().forEach((partition, page) -> {
+                if (!cursors.containsKey(partition)) {
+                    feed.writeStart(stream, partition, page.nextCursor());
+                }
+            });
+        }
+    }
+
     private static long computePollIntervalMillis(long previousIntervalMillis, int pageCount) {
         if (pageCount == 0) {
             return Math.min(2 * previousIntervalMillis, MAX_POLL_INTERVAL_MILLIS);
@@ -127,7 +140,7 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
             }
         } else if (leaderDeadline == null) {
             leaderDeadline = Deadline.fromNow(LEADER_TIMEOUT);
-        } else if (leaderDeadline.hasExpired() && feed.isResumable()) {
+        } else if (leaderDeadline.hasExpired()) {
             requireAllPartitions(results);
         }
         return results;
@@ -218,8 +231,11 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
         for (Feed.Result<P> result : undeliveredResults) {
             pageCount += result.pages().size();
             result.pages().forEach((partition, page) -> {
-                feed.writePage(stream, partition, cursors.get(partition), page);
-                cursors.put(partition, page.nextCursor());
+                ChangeCursor previousCursor = cursors.put(partition, page.nextCursor());
+                // The first page of a partition that starts at its end is empty.
+                if (previousCursor != null) {
+                    feed.writePage(stream, partition, previousCursor, page);
+                }
                 if (page.hasMore()) {
                     unfinishedPartitions.add(partition);
                 }

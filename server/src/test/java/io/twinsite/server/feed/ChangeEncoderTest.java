@@ -2,7 +2,6 @@ package io.twinsite.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -14,7 +13,6 @@ import io.twinsite.protocol.http.VersionJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,8 +24,7 @@ class ChangeEncoderTest {
             Key.of("\t".repeat(250)),
             new Key(new byte[] {'a', (byte) 0xff}));
 
-    private final ChangeEncoder encoder =
-            new ChangeEncoder(new EmbeddedCursors(Map.of(), ClusterVersion.createLatest()));
+    private final ChangeEncoder encoder = new ChangeEncoder();
 
     @ParameterizedTest
     @CsvSource({

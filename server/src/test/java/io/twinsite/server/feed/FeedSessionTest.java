@@ -30,7 +30,7 @@ class FeedSessionTest implements Feed<ChangePage> {
     @Test
     void deliversEveryPartitionWhileStalledClientsHoldMostOfTheBudget() {
         Set<Integer> partitions = IntStream.range(0, 64).boxed().collect(Collectors.toSet());
-        var request = new FeedRequest(partitions, Set.of(), false, Map.of(), Map.of(), false, false, Duration.ZERO);
+        var request = new FeedRequest(partitions, Set.of(), Map.of(), Map.of(), false, false, Duration.ZERO);
         var budget = ReadBudget.createHeapShare("tests", 1 << 20);
 
         try (var stalled = budget.openReservation(Duration.ZERO);
@@ -47,7 +47,7 @@ class FeedSessionTest implements Feed<ChangePage> {
     void readsFollowedPartitionFromConfirmedLeaderUntilItsCursorIsValidated() {
         Set<Integer> partitions = Set.of(0, 1);
         var cursors = Map.of(1, ChangeCursor.ofSequence(7));
-        var request = new FeedRequest(partitions, Set.of(), false, cursors, Map.of(), false, true, Duration.ZERO);
+        var request = new FeedRequest(partitions, Set.of(), cursors, Map.of(), false, true, Duration.ZERO);
         leaderlessPartitions = List.of(1);
 
         try (var session = new FeedSession<>(this, request, partitions, ReadBudget.createHeapShare("tests", 1 << 20))) {
@@ -90,6 +90,9 @@ class FeedSessionTest implements Feed<ChangePage> {
     public boolean isUnchanged(int partition, ChangeCursor cursor) {
         return false;
     }
+
+    @Override
+    public void writeStart(LineStream stream, int partition, ChangeCursor cursor) {}
 
     @Override
     public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, ChangePage page) {
