@@ -16,14 +16,18 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.WriteBufferManager;
 
 /** Owns RocksDB's native option objects, and maps key spaces to column families. */
 public final class RocksConfiguration implements AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int AUTOMATIC_SHARD_BITS = -1;
+    private static final double INDEX_AND_FILTER_CACHE_FRACTION = 0.5;
     private static final int BACKGROUND_JOB_COUNT = 4;
     private static final int TIERED_SORTED_RUN_COUNT = 8;
     private static final int TIERED_EXTRA_SPACE_PERCENT = 50;
@@ -63,15 +67,23 @@ public final class RocksConfiguration implements AutoCloseable {
     private final Filter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final SstFileManager fileManager = createFileManager();
     private final Cache blockCache;
+    private final WriteBufferManager memtableManager;
     private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
     private final int[] familyIndexBySpace = new int[Byte.MAX_VALUE];
     private boolean areCompactionsEnabled = true;
     private boolean isReadOnly;
 
-    /** Configures a default family, which holds the record tables, and a family for spilled mutations. */
-    public RocksConfiguration(long blockCacheBytes) {
+    /**
+     * Configures a default family, which holds the record tables, and a family for spilled mutations.
+     *
+     * @param cacheBytes the memory for the memtables and for all blocks of tables, indexes and filters included
+     */
+    public RocksConfiguration(long cacheBytes) {
         databaseOptions.setSstFileManager(fileManager);
-        blockCache = new LRUCache(blockCacheBytes);
+        blockCache = new LRUCache(
+                cacheBytes, AUTOMATIC_SHARD_BITS, /* strictCapacityLimit= */ false, INDEX_AND_FILTER_CACHE_FRACTION);
+        memtableManager = new WriteBufferManager(Math.max(MEMTABLE_BYTES, cacheBytes / 2), blockCache);
+        databaseOptions.setWriteBufferManager(memtableManager);
         separateLargeValues(addFamily("default").setCompressionType(CompressionType.LZ4_COMPRESSION));
         // A backlog is deleted in the order of its writing, so its blob files become garbage as a whole. Compactions
         // move only its keys, and leave the disk to the write-ahead log. SpaceReclaimer handles the exceptions.
@@ -97,17 +109,12 @@ public final class RocksConfiguration implements AutoCloseable {
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTableFormatConfig(
-                        createTableConfig().setBlockCache(blockCache).setFilterPolicy(bloomFilter));
+                        createTableConfig().setFilterPolicy(bloomFilter).setPartitionFilters(true));
         for (int spaceId : spaceIds) {
             familyIndexBySpace[spaceId] = families.size();
         }
         families.add(new ColumnFamilyDescriptor(name.getBytes(StandardCharsets.UTF_8), options));
         return options;
-    }
-
-    /** Returns the table format of every family. Unlike RocksDB's default checksum, CRC32C locates a flipped bit. */
-    public static BlockBasedTableConfig createTableConfig() {
-        return new BlockBasedTableConfig().setChecksumType(ChecksumType.kCRC32c);
     }
 
     /** Returns the options for tuning. */
@@ -127,8 +134,7 @@ public final class RocksConfiguration implements AutoCloseable {
         isReadOnly = true;
         databaseOptions.setParanoidChecks(false).setCreateIfMissing(false).setCreateMissingColumnFamilies(false);
         // A scan needs no filter, so damage to one loses nothing.
-        families.forEach(family ->
-                family.getOptions().setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(blockCache)));
+        families.forEach(family -> family.getOptions().setTableFormatConfig(createTableConfig()));
         return disableCompactions();
     }
 
@@ -153,8 +159,21 @@ public final class RocksConfiguration implements AutoCloseable {
         families.forEach(family -> family.getOptions().close());
         databaseOptions.close();
         bloomFilter.close();
+        memtableManager.close();
         blockCache.close();
         fileManager.close();
+    }
+
+    private BlockBasedTableConfig createTableConfig() {
+        return new BlockBasedTableConfig()
+                // Unlike RocksDB's default checksum, CRC32C locates a flipped bit.
+                .setChecksumType(ChecksumType.kCRC32c)
+                .setBlockCache(blockCache)
+                // Otherwise each open table holds its index and its filter outside the cache.
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                // A cache miss then reads 4 KiB of an index or a filter, and not its megabyte.
+                .setIndexType(IndexType.kTwoLevelIndexSearch);
     }
 
     // Deleting a large file at once can block the disk while its blocks are discarded.

@@ -313,8 +313,13 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void deleteRange(byte[] fromKey, byte[] toKey) {
             runOperation(() -> batch.deleteRange(getFamily(fromKey), fromKey, toKey));
-            spaceReclaimer.scheduleCompaction(getFamily(fromKey));
-            acceptLoss(new KeyRange(fromKey, toKey));
+            var range = new KeyRange(fromKey, toKey);
+            if (isSpaceScarce || getFamily(fromKey).equals(getBacklogFamily())) {
+                spaceReclaimer.scheduleCompaction(getFamily(fromKey));
+            } else {
+                runOperation(() -> spaceReclaimer.scheduleRangeCompaction(getFamily(fromKey), range));
+            }
+            acceptLoss(range);
         }
 
         @Override

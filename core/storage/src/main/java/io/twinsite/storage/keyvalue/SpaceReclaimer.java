@@ -1,6 +1,9 @@
 package io.twinsite.storage.keyvalue;
 
+import io.twinsite.storage.KeyRange;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -8,8 +11,11 @@ import java.util.concurrent.TimeUnit;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +37,17 @@ final class SpaceReclaimer implements AutoCloseable {
     private static final int TOLERATED_BLOB_FILE_COUNT = 32;
     private static final long BLOB_BYTES_PER_ADDITIONAL_FILE = 8L << 20;
 
+    /** A family is compacted once range deletions have removed this share of it. */
+    private static final double MAX_DELETED_SHARE = 0.25;
+
+    private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1, -1, -1});
+
     private final RocksDB database;
     private final CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false);
     private final Set<ColumnFamilyHandle> scheduledFamilies = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor scheduler = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("engine-reclaim").daemon().factory());
+    private final Map<ColumnFamilyHandle, Double> deletedShareByFamily = new ConcurrentHashMap<>();
     private final long minDelayNanos;
     private volatile long delayNanos;
 
@@ -57,6 +69,24 @@ final class SpaceReclaimer implements AutoCloseable {
         }
     }
 
+    /**
+     * Schedules a compaction for the deletion of {@code range}, if that frees enough. However small the range is, its
+     * compaction rewrites the family's newest tables, each of which has records of all partitions. RocksDB's own
+     * compactions remove the other ranges.
+     */
+    void scheduleRangeCompaction(ColumnFamilyHandle family, KeyRange range) throws RocksDBException {
+        long familyBytes = estimateTableBytes(family, ALL_KEYS);
+        // The estimates exclude blobs, of which the range is assumed to hold the same share.
+        double share = familyBytes == 0 ? 1 : (double) estimateTableBytes(family, range) / familyBytes;
+        long blobBytes = database.getLongProperty(family, "rocksdb.live-blob-file-size");
+        // That option is the size of the newest tables.
+        if (share * (familyBytes + blobBytes) >= database.getOptions(family).maxBytesForLevelBase()) {
+            var _ = scheduler.schedule(() -> compactRange(family, range), delayNanos, TimeUnit.NANOSECONDS);
+        } else if (deletedShareByFamily.merge(family, share, Double::sum) >= MAX_DELETED_SHARE) {
+            scheduleCompaction(family);
+        }
+    }
+
     /** Like {@link #scheduleCompaction}, without the delay. */
     void startCompaction(ColumnFamilyHandle family) {
         scheduler.execute(() -> compactFamily(family));
@@ -71,9 +101,14 @@ final class SpaceReclaimer implements AutoCloseable {
 
     void compactFamily(ColumnFamilyHandle family) {
         scheduledFamilies.remove(family);
+        deletedShareByFamily.remove(family);
+        compactRange(family, ALL_KEYS);
+    }
+
+    private void compactRange(ColumnFamilyHandle family, KeyRange range) {
         long startNanos = System.nanoTime();
         try {
-            database.compactRange(family, null, null, options);
+            database.compactRange(family, range.fromKey(), range.toKey(), options);
             rewriteBlobFilesIfFragmented(family);
         } catch (RocksDBException exception) {
             // RocksDB fails the next commit if the cause affects stored data.
@@ -83,6 +118,17 @@ final class SpaceReclaimer implements AutoCloseable {
             }
         }
         delayNanos = Math.max(minDelayNanos, (System.nanoTime() - startNanos) * DELAY_PER_COMPACTION_TIME);
+    }
+
+    private long estimateTableBytes(ColumnFamilyHandle family, KeyRange range) {
+        try (var fromKey = new Slice(range.fromKey());
+                var toKey = new Slice(range.toKey())) {
+            return database.getApproximateSizes(
+                            family,
+                            List.of(new Range(fromKey, toKey)),
+                            SizeApproximationFlag.INCLUDE_FILES,
+                            SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+        }
     }
 
     private void rewriteBlobFilesIfFragmented(ColumnFamilyHandle family) throws RocksDBException {

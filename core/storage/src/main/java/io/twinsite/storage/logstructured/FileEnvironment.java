@@ -49,10 +49,7 @@ final class FileEnvironment implements EngineEnvironment {
 
     private RocksConfiguration createRocksConfiguration() {
         var configuration = new RocksConfiguration(cacheBytes);
-        // The persisted index is read only at startup, so it bypasses the block cache.
-        configuration
-                .addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL)
-                .setTableFormatConfig(RocksConfiguration.createTableConfig().setNoBlockCache(true));
+        configuration.addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL);
         return configuration;
     }
 

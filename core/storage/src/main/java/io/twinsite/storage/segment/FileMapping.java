@@ -4,21 +4,30 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A memory mapping of a file. */
-record FileMapping(FileChannel channel, Arena arena, MemorySegment data) implements SegmentMapping {
+/**
+ * Two memory mappings of a file.
+ *
+ * @param data serves all reads. {@code MADV_RANDOM} keeps a page fault from reading megabytes around its page, but also
+ *     makes Linux ignore the accesses when it selects pages to evict
+ * @param recencyView has no advice, and is accessed only to tell Linux that a cached page is in use
+ */
+record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemorySegment recencyView)
+        implements SegmentMapping {
+    private static final VarHandle BYTE = ValueLayout.JAVA_BYTE.varHandle();
 
     static FileMapping mapFile(Path path) throws IOException {
         var channel = FileChannel.open(path);
         var arena = Arena.ofShared();
-        var mapping =
-                new FileMapping(channel, arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-        NativeMemory.adviseRandomAccess(mapping.data);
-
-        return mapping;
+        MemorySegment data = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        NativeMemory.adviseRandomAccess(data);
+        return new FileMapping(
+                channel, arena, data, channel.map(FileChannel.MapMode.READ_ONLY, 0, data.byteSize(), arena));
     }
 
     @Override
@@ -29,6 +38,14 @@ record FileMapping(FileChannel channel, Arena arena, MemorySegment data) impleme
     @Override
     public boolean isResident(long fromOffset, long toOffset) {
         return PageResidency.isResident(data, fromOffset, toOffset);
+    }
+
+    @Override
+    public void markRecentlyUsed(long fromOffset, long toOffset) {
+        for (long offset = fromOffset; offset < toOffset; offset = (offset | (PageResidency.PAGE_BYTES - 1)) + 1) {
+            // The JIT compiler would remove a plain load whose result is unused.
+            var _ = (byte) BYTE.getVolatile(recencyView, offset);
+        }
     }
 
     @Override

@@ -15,8 +15,7 @@ import java.lang.invoke.MethodHandle;
 
 /** Asks the kernel whether a part of a mapped file is in the page cache. A query allocates nothing. */
 final class PageResidency {
-    private static final int PAGE_BYTES =
-            (int) new NativeFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)).call();
+    static final int PAGE_BYTES = (int) new NativeFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)).call();
     private static final MethodHandle MINCORE = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("mincore"),

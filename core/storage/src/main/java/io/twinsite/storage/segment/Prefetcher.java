@@ -35,7 +35,7 @@ public final class Prefetcher {
 
     /**
      * Starts loading the head of one record and all of another, unless they are in memory or the queue is full, and
-     * returns whether it did.
+     * returns whether it did. Records that are in memory count as recently used, unlike those that only scans read.
      *
      * @param wholeLocation may equal {@code headLocation}, or be {@link Location#NONE}
      */
@@ -43,6 +43,10 @@ public final class Prefetcher {
         Segment headSegment = findColdHeadSegment(headLocation, wholeLocation);
         Segment wholeSegment = findColdSegment(wholeLocation);
         if (headSegment == null && wholeSegment == null) {
+            if (headLocation != wholeLocation) {
+                markRecentlyUsed(Location.limitToHead(headLocation));
+            }
+            markRecentlyUsed(wholeLocation);
             return false;
         }
         try {
@@ -87,6 +91,13 @@ public final class Prefetcher {
             readCount++;
         }
         return readCount;
+    }
+
+    private void markRecentlyUsed(long location) {
+        if (location != Location.NONE) {
+            segments.getSegment(location)
+                    .markRecentlyUsed(Location.getOffset(location), Location.getEndOffset(location));
+        }
     }
 
     private @Nullable Segment findColdHeadSegment(long headLocation, long wholeLocation) {

@@ -242,6 +242,20 @@ public final class Segment {
         return current == null || current.isResident(fromOffset, Math.min(fileBytes, toOffset));
     }
 
+    /** See {@link SegmentMapping#markRecentlyUsed}. */
+    void markRecentlyUsed(int fromOffset, int toOffset) {
+        SegmentMapping current = mapping;
+        try {
+            if (current != null) {
+                current.markRecentlyUsed(fromOffset, Math.min(fileBytes, toOffset));
+                throwPendingPageFault();
+            }
+        } catch (InternalError _) {
+            // The read that follows reports the damage.
+            hasReadFailed = true;
+        }
+    }
+
     /** Loads the records with a system call, because a page fault that waits delays every JVM safepoint. */
     void loadRecords(int fromOffset, int toOffset, ByteBuffer scratch) throws IOException {
         loadRange(fromOffset, Math.min(fileBytes, toOffset), scratch);
@@ -265,9 +279,7 @@ public final class Segment {
         try {
             MemorySegment.copy(source, JAVA_BYTE, offset, target, 0, length);
             if (source.isMapped()) {
-                // The JVM turns a failed page fault into an InternalError. Compiled code throws it with a delay, at the
-                // latest on the return from a native method, and this is one of the cheapest.
-                var _ = Thread.holdsLock(this);
+                throwPendingPageFault();
             }
         } catch (InternalError _) {
             hasReadFailed = true;
@@ -322,6 +334,12 @@ public final class Segment {
         } catch (IOException exception) {
             throw createFailure("close", exception);
         }
+    }
+
+    // The JVM turns a failed page fault into an InternalError. Compiled code throws it with a delay, at the latest on
+    // the return from a native method, and this is one of the cheapest.
+    private void throwPendingPageFault() {
+        var _ = Thread.holdsLock(this);
     }
 
     private boolean tryLoadRange(long fromOffset, long toOffset, ByteBuffer scratch) {

@@ -12,6 +12,9 @@ public interface SegmentMapping extends Closeable {
     /** Asks the kernel whether the range is in memory. */
     boolean isResident(long fromOffset, long toOffset);
 
+    /** Makes the kernel prefer other pages to those of the range, which must be resident, for eviction. */
+    default void markRecentlyUsed(long fromOffset, long toOffset) {}
+
     /** Announces a read of {@link #getData}, so that a simulated mapping can detect a page fault. */
     default void recordAccess(long fromOffset, long toOffset) {}
 
