@@ -88,7 +88,7 @@ final class NodeServer {
         httpPort = bindPort("http_port", fileConfig.listenHost(), self.httpPort());
         // The ports are bound, so the previous process has stopped.
         clock = new SystemClock(self.host());
-        storage = NodeStorage.open(fileConfig);
+        storage = NodeStorage.open(fileConfig, credentials);
         config = storage.getConfig();
         LOG.info("opened the data directory: shard_count={}", config.shardCount());
         shardSettings = ShardSettingsFactory.createSettings(config, storage.getTotalDiskBytes());
@@ -119,7 +119,7 @@ final class NodeServer {
 
     void startNode(Path configFile) {
         List<Membership> initialMemberships = ShardSettingsFactory.computeInitialMemberships(config);
-        var membership = new MembershipService(services, storage.getClusterVersion(), initialMemberships);
+        var membership = new MembershipService(services, initialMemberships);
         startShards(initialMemberships);
         membership.startService(configFile, () -> System.exit(0));
         List<EventLoop> shardLoops =
@@ -193,7 +193,6 @@ final class NodeServer {
                         transport,
                         leaders,
                         health.getHealth(),
-                        storage.getClusterVersion(),
                         backlogBytes));
     }
 

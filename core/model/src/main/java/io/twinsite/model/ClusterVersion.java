@@ -1,37 +1,33 @@
 package io.twinsite.model;
 
 /**
- * The newest set of disk and wire formats that every node of both sites can read, as far as this node knows. It only
- * rises, and nodes learn of a rise at different times. So a node reads all formats up to {@link #LATEST}, and writes
- * only those of an active version. Thread-safe.
+ * The newest set of formats that both sites can read, as far as this node knows. It only rises, and nodes learn of a
+ * rise at different times. It governs what crosses the link. A site's nodes all run one release, so their disks and the
+ * frames among them always have the {@link #LATEST} formats. Thread-safe.
  */
 public final class ClusterVersion {
-    /** The formats of releases 0.1.0 and 0.1.1. */
-    public static final int V1 = 1;
+    /** The formats of release 0.3.0, the oldest that the other site may run. */
+    public static final int OLDEST = 3;
 
-    /** The formats of release 0.2.0. */
-    public static final int V2 = 2;
+    /** The formats of release 0.4.0. */
+    public static final int LATEST = 4;
 
-    /** The formats of release 0.3.0. */
-    public static final int V3 = 3;
+    /** The formats of releases 0.1.0 and 0.1.1, which disks may still hold. */
+    private static final int FIRST_STORED_VERSION = 1;
 
-    public static final int LATEST = V3;
-
-    private volatile int activeVersion;
-
-    public ClusterVersion(int activeVersion) {
-        this.activeVersion = requireSupported("cluster", activeVersion);
-    }
+    private volatile int activeVersion = OLDEST;
 
     public static ClusterVersion createLatest() {
-        return new ClusterVersion(LATEST);
+        var clusterVersion = new ClusterVersion();
+        clusterVersion.activateVersion(LATEST);
+        return clusterVersion;
     }
 
     /** Returns {@code version}, or throws {@link MalformedDataException} if this build cannot read it. */
     public static int requireSupported(String formatName, int version) {
-        if (version < V1 || version > LATEST) {
-            throw new MalformedDataException(
-                    "unknown %s format: version=%d, supported=%d-%d".formatted(formatName, version, V1, LATEST));
+        if (version < FIRST_STORED_VERSION || version > LATEST) {
+            throw new MalformedDataException("unknown %s format: version=%d, supported=%d-%d"
+                    .formatted(formatName, version, FIRST_STORED_VERSION, LATEST));
         }
         return version;
     }
@@ -40,7 +36,7 @@ public final class ClusterVersion {
         return activeVersion;
     }
 
-    /** Returns whether this node may write and send the formats of {@code version}. */
+    /** Returns whether this node may send the formats of {@code version} to the other site. */
     public boolean isActive(int version) {
         return activeVersion >= version;
     }

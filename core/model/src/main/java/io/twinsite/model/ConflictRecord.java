@@ -22,13 +22,13 @@ public record ConflictRecord(
         Version winnerVersion,
         VersionVector winnerVector,
         WinnerContent winnerContent) {
-    /** Marks {@link Reason#RECOVERY} in the encoded body state, from {@link ClusterVersion#V2}. */
+    /** Marks {@link Reason#RECOVERY} in the encoded body state. */
     private static final int RECOVERY_FLAG = 0x80;
 
-    /** Marks in the encoded body state that a {@link WinnerContent} ends the record, from {@link ClusterVersion#V2}. */
+    /** Marks in the encoded body state that a {@link WinnerContent} ends the record. */
     private static final int WINNER_CONTENT_FLAG = 0x40;
 
-    /** Marks {@link Reason#NOT_APPLICABLE} in the encoded body state, from {@link ClusterVersion#V3}. */
+    /** Marks {@link Reason#NOT_APPLICABLE} in the encoded body state. */
     private static final int NOT_APPLICABLE_FLAG = 0x20;
 
     /** Why a write lost. */

@@ -13,7 +13,7 @@ package io.twinsite.model;
  */
 public record Mutation(
         long sequence, Kind kind, Key key, Version version, VersionVector vector, Content content, long createdMillis) {
-    /** The sequence of a dictionary that a session sends ahead of the log. From {@link ClusterVersion#V2}. */
+    /** The sequence of a dictionary that a session sends ahead of the log. */
     public static final long NO_SEQUENCE = 0;
 
     private static final int METADATA_BYTES = 40;
@@ -35,15 +35,15 @@ public record Mutation(
         MERGE_CONTROL(8),
         /** A compression dictionary, sent before the first body that needs it. */
         DICTIONARY(9),
-        /** A version that a write of the receiver replaced during a merge. From {@link ClusterVersion#V2}. */
+        /** A version that a write of the receiver replaced during a merge. */
         DISPLACED_DOCUMENT(10),
         /** As {@link #DISPLACED_DOCUMENT}, for a delete. */
         DISPLACED_TOMBSTONE(11),
-        /** As {@link #MERGE_DOCUMENT}, for a version whose content is lost. From {@link ClusterVersion#V2}. */
+        /** As {@link #MERGE_DOCUMENT}, for a version whose content is lost. */
         MERGE_LOST(12),
         /** As {@link #DISPLACED_DOCUMENT}, for a version whose content is lost. */
         DISPLACED_LOST(13),
-        /** Asks for the vector that the version's site has lost, or answers with it. From {@link ClusterVersion#V2}. */
+        /** Asks for the vector that the version's site has lost, or answers with it. */
         VECTOR_EXCHANGE(14);
 
         private static final Kind[] KINDS = values();

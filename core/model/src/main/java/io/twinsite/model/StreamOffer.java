@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param startSequence the highest checkpoint that a target may keep when it adopts {@code streamId}. The initial
  *     stream is never adopted, and has 0 or {@link #REVERSE_SEQUENCE_REQUEST} here
  * @param trimmedSequence the highest sequence that the source no longer holds
- * @param predecessor set from cluster version 3, until the source has logged {@code branchId}
+ * @param predecessor set until the source has logged {@code branchId}
  */
 public record StreamOffer(
         long streamId,
@@ -23,7 +23,7 @@ public record StreamOffer(
     /** The ID of a stream that was never replaced. */
     public static final long INITIAL_STREAM_ID = 0;
 
-    /** Asks for {@link StreamPosition#reverseSequence}. Releases before 0.2.0 neither send nor notice it. */
+    /** Asks for {@link StreamPosition#reverseSequence}. */
     public static final long REVERSE_SEQUENCE_REQUEST = 1;
 
     /** The branch that the source logged last, and the last sequence of that branch in the source's history. */

@@ -12,7 +12,7 @@ public record WinnerContent(State state, Content content) {
 
     /** Whether the content is known, with its stable code in disk and wire formats. */
     public enum State {
-        /** The record was written before {@link ClusterVersion#V2}. */
+        /** The record was written before cluster version 2. */
         NOT_RECORDED(0),
         PRESENT(1),
         DELETED(2),

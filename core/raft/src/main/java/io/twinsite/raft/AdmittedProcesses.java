@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The process of each member that a leader's barrier last named. An earlier process under the same node ID may still run,
  * and lacks what its successor has acknowledged. It recovers again when it receives this list, which travels in barriers
- * and ahead of vote requests, reports and snapshot offers. Empty before cluster version 3.
+ * and ahead of vote requests, reports and snapshot offers.
  */
 record AdmittedProcesses(List<Admitted> processes) implements Message {
     static final AdmittedProcesses NONE = new AdmittedProcesses(List.of());

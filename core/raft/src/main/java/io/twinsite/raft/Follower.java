@@ -30,11 +30,6 @@ final class Follower {
     private long nextQueryMillis = NEVER;
     private long nextRepairRequestMillis;
 
-    /** Whether appends are answered as by an empty log, which makes a leader of any release send a snapshot. */
-    private boolean isRejectingAppends;
-
-    private boolean hasLeaderWholeLog;
-
     Follower(Replica replica, Recovery recovery) {
         this.replica = replica;
         this.shard = replica.shard;
@@ -49,7 +44,6 @@ final class Follower {
 
     void stopFollowing() {
         leader = null;
-        isRejectingAppends = false;
         matchIndex = 0;
         isAcknowledgementDue = false;
         shard.host.onLeaderChanged(replica.groupId, 0, replica.getTerm());
@@ -98,18 +92,7 @@ final class Follower {
                 && !snapshots.isActive()
                 && shard.getNowMillis() >= nextRepairRequestMillis) {
             nextRepairRequestMillis = shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
-            hasLeaderWholeLog = false;
-            isRejectingAppends = !shard.host.answersSnapshotRequests(replica.groupId, leader.nodeId);
-            replica.send(
-                    leader,
-                    isRejectingAppends
-                            ? new LeaderQuery()
-                            : new Message.SnapshotRequest(replica.getMinSnapshotIndex()));
-        }
-        isRejectingAppends &= replica.isDamaged();
-        if (isRejectingAppends) {
-            // Such a leader would otherwise transfer its leadership to this replica, which cannot campaign.
-            shard.recordReplay();
+            replica.send(leader, new Message.SnapshotRequest(replica.getMinSnapshotIndex()));
         }
         return isImporting || (leader != null && (nextQueryMillis != NEVER || replica.isDamaged()));
     }
@@ -125,13 +108,6 @@ final class Follower {
     private void onAppend(Peer sender, Append append) {
         snapshots.abortImport();
         LogPosition previous = append.previous();
-        hasLeaderWholeLog |= previous.index() == 0;
-        // A leader that probes index 0 has its whole log, and sends no snapshot until it has compacted that.
-        if (isRejectingAppends && replica.isDamaged() && previous.index() > 0 && !hasLeaderWholeLog) {
-            isAcknowledgementDue = false;
-            replica.sendWhenDurable(sender, new AppendRejected(previous.index(), LogPosition.ZERO));
-            return;
-        }
         if (!log.hasEntry(previous)) {
             long hintIndex = Math.max(log.findPossibleMatch(previous), log.getBaseIndex());
             replica.send(sender, new AppendRejected(previous.index(), log.getPosition(hintIndex)));

@@ -126,9 +126,7 @@ final class ForkDetector {
 
     /** Returns whether the local log continues the term of {@code previous}, although {@code next} ends it there. */
     private boolean continuesEndedTerm(LogPosition previous, LogPosition next) {
-        // The leaders of earlier releases skip to any term.
-        return replica.shard.host.isVersion3Active()
-                && RecoveryEpochs.mayFollowRestart(next.term())
+        return RecoveryEpochs.mayFollowRestart(next.term())
                 && next.index() == previous.index() + 1
                 && RecoveryEpochs.endsPreviousTerm(previous.term(), next.term())
                 && next.index() > log.getBaseIndex()

@@ -223,7 +223,7 @@ final class Leader {
      * which would have made a superseded process recover again.
      */
     private void nameRecoveredProcess(Peer peer) {
-        if (shard.host.isVersion3Active() && namedPeers.add(peer)) {
+        if (namedPeers.add(peer)) {
             long bootNonce = peer.getBootNonce(replica.groupId);
             var admitted = replica.getAdmittedProcesses().findProcess(peer.nodeId);
             if (admitted == null || admitted.bootNonce() != bootNonce) {
@@ -234,11 +234,9 @@ final class Leader {
 
     /** Appends a barrier that names {@code bootNonce} as the process of {@code nodeId}. */
     private long appendBarrier(int nodeId, long bootNonce) {
-        if (shard.host.isVersion3Active()) {
-            var barrier = new LogPosition(replica.getTerm(), log.getLastIndex() + 1);
-            replica.mergeAdmittedProcesses(
-                    new AdmittedProcesses(List.of(new AdmittedProcesses.Admitted(nodeId, bootNonce, barrier))));
-        }
+        var barrier = new LogPosition(replica.getTerm(), log.getLastIndex() + 1);
+        replica.mergeAdmittedProcesses(
+                new AdmittedProcesses(List.of(new AdmittedProcesses.Admitted(nodeId, bootNonce, barrier))));
         return appendEntry(LogEntry.BARRIER, replica.getAdmittedProcesses().encodeBarrier());
     }
 

@@ -57,8 +57,7 @@ final class LearnerEntries {
     }
 
     private boolean needsEntries() {
-        return replica.shard.host.isVersion3Active()
-                && !recovery.isRecovering()
+        return !recovery.isRecovering()
                 && !election.isLogComplete()
                 && replica.hasStableState()
                 && replica.getMemberships().getLatest().isVoter(replica.shard.nodeId)

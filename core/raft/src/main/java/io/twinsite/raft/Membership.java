@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param learners replicas that receive the log but neither vote nor count toward a quorum
  * @param preferredLeader the voter to which leadership returns whenever it has caught up, or 0
  * @param tieBreakers while one of three voters is being replaced, the two that stay; otherwise empty. They form a quorum,
- *     because they are a majority both before and after the change. From cluster version 3.
+ *     because they are a majority both before and after the change.
  */
 public record Membership(List<Integer> voters, List<Integer> learners, int preferredLeader, List<Integer> tieBreakers) {
     public static final int MAX_NODE_ID = 65_535;

@@ -88,8 +88,7 @@ final class MembershipChange {
                 current.voters().stream().filter(target::isVoter).toList();
         boolean isReplacement =
                 current.voters().size() == 3 && target.voters().size() == 3 && stayingVoters.size() == 2;
-        return current.promoteLearner(nodeId)
-                .withTieBreakers(isReplacement && replica.shard.host.isVersion3Active() ? stayingVoters : List.of());
+        return current.promoteLearner(nodeId).withTieBreakers(isReplacement ? stayingVoters : List.of());
     }
 
     private Optional<Membership> planPreferredLeader() {

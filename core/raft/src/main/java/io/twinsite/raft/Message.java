@@ -49,7 +49,7 @@ sealed interface Message
 
     record ReadConfirmed(long round) implements ToLeader {}
 
-    /** Asks for a report. {@code canEndRecovery} is false only for a recovered sender at cluster version 3. */
+    /** Asks for a report. {@code canEndRecovery} is false only for a recovered sender. */
     record ReportRequest(boolean canEndRecovery) implements Request {
         ReportRequest() {
             this(/* canEndRecovery= */ true);
@@ -71,17 +71,17 @@ sealed interface Message
             boolean isAuthoritative)
             implements Message {}
 
-    /** Precedes a {@link Report} from cluster version 3. See {@link TermBoundaries#listPositions}. */
+    /** Precedes a {@link Report}. See {@link TermBoundaries#listPositions}. */
     record TermStarts(List<LogPosition> positions) implements Message {}
 
-    /** Asks for the entry after {@code last}, from cluster version 3. See {@link LearnerEntries}. */
+    /** Asks for the entry after {@code last}. See {@link LearnerEntries}. */
     record EntryRequest(LogPosition last) implements Request {}
 
     record EntryCopy(LogPosition previous, LogEntry entry) implements Message {}
 
     /**
-     * States that the sender's forced recovery kept its whole log, which ended at {@code last}. From cluster version 3,
-     * it precedes the sender's other messages until its first election.
+     * States that the sender's forced recovery kept its whole log, which ended at {@code last}.
+     * It precedes the sender's other messages until its first election.
      */
     record RetainedLog(LogPosition last) implements Message {}
 

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param isClearPending whether a crash could still restore state machine contents that were discarded
  * @param memberships may list a pending entry that is not in the log, because the record is written first
  * @param damagedLogEnd see {@link Replica#getDamagedLogEnd}; an optional suffix, which releases before 0.2.0 ignore
- * @param termStarts {@link TermBoundaries#listBoundaries} at the last compaction or snapshot; empty before cluster version 3
+ * @param termStarts {@link TermBoundaries#listBoundaries} at the last compaction or snapshot
  * @param localCommit see {@link Replica#getLastCommittedLogIndex}. The position in {@code memberships} may instead come from
- *     the report of another branch. Not stored before cluster version 3
+ *     the report of another branch
  */
 record PersistentState(
         long historyId,

@@ -315,9 +315,7 @@ final class RaftGroup implements ReplicatedLog {
         if (replica.isMembershipUncertain() || salvage.isRunning()) {
             return;
         }
-        if (shard.host.isVersion3Active()) {
-            replica.saveTermStarts(TermBoundaries.listBoundaries(replica));
-        }
+        replica.saveTermStarts(TermBoundaries.listBoundaries(replica));
         // Without a leader to replace the state, the unapplied entries may be the last copy.
         if (replica.isDamaged() && isForced && leader == null && follower.getLeaderId() != 0) {
             replica.log.compactThrough(replica.getCommitIndex());

@@ -62,16 +62,6 @@ public interface RaftHost {
         return true;
     }
 
-    /** Returns false for a leader that sends a snapshot only to a follower whose log it cannot extend. */
-    default boolean answersSnapshotRequests(int groupId, int leaderId) {
-        return true;
-    }
-
-    /** Returns whether every node can read the formats of cluster version 3. */
-    default boolean isVersion3Active() {
-        return true;
-    }
-
     /** Returns the last known shard count of another node. */
     default int getShardCount(int nodeId) {
         return 1;

@@ -124,8 +124,7 @@ final class Recovery {
                     + (reports.isGroupEmpty()
                             ? shard.settings.electionTimeoutMillis() / EMPTY_GROUP_POLLS_PER_TIMEOUT
                             : shard.settings.electionTimeoutMillis());
-            var request = new ReportRequest(
-                    isRecovering || replica.isMembershipUncertain() || !shard.host.isVersion3Active());
+            var request = new ReportRequest(isRecovering || replica.isMembershipUncertain());
             for (int nodeId : reports.findRequiredNodes()) {
                 replica.send(shard.peers.openPeer(nodeId), request);
             }
@@ -135,7 +134,7 @@ final class Recovery {
     void sendReport(Peer peer) {
         MembershipHistory memberships = replica.getMemberships().withCommitted(replica.getCommittedRecord());
         LogPosition unmatchedEnd = findUnmatchedLogEnd();
-        if (shard.host.isVersion3Active() && replica.getCommitIndex() > 0) {
+        if (replica.getCommitIndex() > 0) {
             replica.sendWhenDurable(peer, new Message.TermStarts(TermBoundaries.listPositions(replica)));
         }
         replica.sendWhenDurable(

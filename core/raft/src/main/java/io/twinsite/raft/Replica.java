@@ -312,8 +312,7 @@ final class Replica {
 
     /** Call before each forced recovery. */
     void recordRetainedLog() {
-        retainedLog =
-                isLogIntact() && shard.host.isVersion3Active() ? new Message.RetainedLog(log.getLastPosition()) : null;
+        retainedLog = isLogIntact() ? new Message.RetainedLog(log.getLastPosition()) : null;
     }
 
     /** Returns whether a log that ends at {@code otherLast} holds every entry that this replica has stored or applied. */

@@ -22,11 +22,8 @@ final class TermBoundaries {
                 .toList();
     }
 
-    /** Returns the committed entries next to skipped terms, highest first. Empty before cluster version 3. */
+    /** Returns the committed entries next to skipped terms, highest first. */
     static List<LogPosition> listBoundaries(Replica replica) {
-        if (!replica.shard.host.isVersion3Active()) {
-            return List.of();
-        }
         GroupLog log = replica.log;
         var positions = new ArrayList<LogPosition>();
         for (long index = replica.getCommitIndex();

@@ -1,6 +1,5 @@
 package io.twinsite.shard;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -111,11 +110,9 @@ public final class Shard implements AutoCloseable {
         ShardTransport transport = environment.transport();
         partitions = new Partition[settings.partitionCount()];
         peerShards = new PeerShards(id, transport);
-        announcer = new LeaderAnnouncer(
-                settings.self(), clock, peerShards, environment.leaders(), environment.clusterVersion());
+        announcer = new LeaderAnnouncer(settings.self(), clock, peerShards, environment.leaders());
         siteClock = new SiteClock(settings.self(), clock, settings.store().clockSkewBound());
-        clockExchange = new ClockExchange(
-                settings.self(), siteClock, announcer, peerShards, environment.clock(), environment.clusterVersion());
+        clockExchange = new ClockExchange(settings.self(), siteClock, announcer, peerShards, environment.clock());
         storeContext = new ShardContext(
                 site,
                 clock,
@@ -123,11 +120,9 @@ public final class Shard implements AutoCloseable {
                 settings.store(),
                 environment.engine().getShard(shardIndex),
                 environment.dictionaries(),
-                environment.clusterVersion(),
                 this::onMutationsCommitted);
         storeContext.setSiteTime(siteClock);
-        clockProber = new RemoteClockProber(
-                settings.self(), clock, peerShards, environment.clusterVersion(), storeContext.getRemoteClocks());
+        clockProber = new RemoteClockProber(settings.self(), clock, peerShards, storeContext.getRemoteClocks());
         storeContext.getBacklogBudget().setNodeUsedBytes(environment.backlogBytes());
         scheduler = storeContext.getScheduler();
         replicator = new Replicator(
@@ -144,12 +139,11 @@ public final class Shard implements AutoCloseable {
                         frame,
                         frame.length),
                 partition -> findRemoteLeader(environment.leaders(), partition));
-        progressExchange = new ProgressExchange(site, partitions, clock, peerShards, environment.clusterVersion());
+        progressExchange = new ProgressExchange(site, partitions, clock, peerShards);
         replyForwarder = new ReplyForwarder(settings.self(), storeContext, peerShards);
         handoverLeases = new HandoverLeases(
                 settings.self(),
                 TICK_INTERVAL_MILLIS,
-                storeContext,
                 peerShards,
                 environment.leaders().getRetainedNodes(),
                 () -> hasUnansweredRequests() || hasUnsentResponses.getAsBoolean());
@@ -214,7 +208,6 @@ public final class Shard implements AutoCloseable {
         siteSpace.setMembers(members);
         handoverLeases.setMembers(members);
         progressExchange.setMembers(members);
-        storeContext.setSiteUpgradeCheck(() -> peerShards.isSiteUpgraded(settings.self(), members));
     }
 
     /** See {@link DocumentTable#estimateSizeBytes}. */
@@ -317,7 +310,7 @@ public final class Shard implements AutoCloseable {
                     > settings.store().clockSkewBound().toMillis();
             health.recordLocalState(siteSpace.getLocalLevel() != SpaceLevel.AVAILABLE, isClockSkewed);
         }
-        raft.setLeadershipEligible(!isDrained && health.isHealthy() && !recordRepairer.isAwaitingRebuild());
+        raft.setLeadershipEligible(!isDrained && health.isHealthy());
         persistence.tick(clock.getMonotonicNanos());
         damageBarrier.reportStoredDamage();
         raft.tick();
@@ -330,11 +323,7 @@ public final class Shard implements AutoCloseable {
         handoverLeases.tick();
         damageBarrier.runStep(recordRepairer::tick);
         damageBarrier.runStep(rangeRepairer::tick);
-        if (storeContext.getClusterVersion().isActive(ClusterVersion.V2)) {
-            siteSpace.sendReportIfDue(
-                    storeContext.getClusterVersion().isActive(ClusterVersion.V3),
-                    spaceAdmission::findRecoveringPartitions);
-        }
+        siteSpace.sendReportIfDue(spaceAdmission::findRecoveringPartitions);
     }
 
     /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
@@ -436,16 +425,6 @@ public final class Shard implements AutoCloseable {
         @Override
         public int getShardCount(int nodeId) {
             return peerShards.getShardCount(new NodeId(settings.self().site(), nodeId));
-        }
-
-        @Override
-        public boolean answersSnapshotRequests(int groupId, int leaderId) {
-            return peerShards.answersRepairRequests(new NodeId(settings.self().site(), leaderId), groupId);
-        }
-
-        @Override
-        public boolean isVersion3Active() {
-            return storeContext.getClusterVersion().isActive(ClusterVersion.V3);
         }
 
         @Override

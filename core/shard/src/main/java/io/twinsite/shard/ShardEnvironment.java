@@ -1,6 +1,5 @@
 package io.twinsite.shard;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.salvage.SalvageStore;
@@ -31,5 +30,4 @@ public record ShardEnvironment(
         ShardTransport transport,
         LeaderDirectory leaders,
         NodeHealth health,
-        ClusterVersion clusterVersion,
         AtomicLong backlogBytes) {}

@@ -1,6 +1,5 @@
 package io.twinsite.shard;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.storage.PartitionStorage;
@@ -17,7 +16,6 @@ final class ShardPersistence {
     private final ShardStorage storage;
     private final MultiRaft raft;
     private final long maxWalBytes;
-    private final ClusterVersion clusterVersion;
     private long reportedBatchNumber;
 
     ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, long maxWalBytes) {
@@ -26,7 +24,6 @@ final class ShardPersistence {
         this.storage = environment.engine().getShard(shardIndex);
         this.raft = raft;
         this.maxWalBytes = maxWalBytes;
-        this.clusterVersion = environment.clusterVersion();
     }
 
     long getPendingWalBytes() {
@@ -63,9 +60,7 @@ final class ShardPersistence {
         if (wal.getDiskBytes() > maxWalBytes) {
             raft.forceCompactLog(partition, index);
             // The entries of a blocked partition may be their only copy.
-            if (!hasLeader(partition)
-                    && log.getFirstIndex(partition) <= requestedIndex
-                    && clusterVersion.isActive(ClusterVersion.V2)) {
+            if (!hasLeader(partition) && log.getFirstIndex(partition) <= requestedIndex) {
                 log.relocateEntries(partition);
             }
         } else {

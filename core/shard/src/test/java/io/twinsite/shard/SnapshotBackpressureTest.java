@@ -2,7 +2,6 @@ package io.twinsite.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
@@ -117,7 +116,6 @@ class SnapshotBackpressureTest implements NodeClock {
                         transport,
                         new LeaderDirectory(Site.EAST, 1),
                         new NodeHealth(),
-                        new ClusterVersion(ClusterVersion.V2),
                         new AtomicLong()));
         shard.openReplicas(List.of(Membership.ofVoters(List.of(1, 2, 3), 1)));
         nodes.put(number, new Node(shard, wal, engine));

@@ -2,8 +2,6 @@ package io.twinsite.storage;
 
 /** A circular buffer that a shard's flushes save. An offset counts all bytes ever written. */
 public interface RingContent {
-    /** Returns whether the cluster version allows the ring's file. */
-    boolean isPersistent();
 
     int getCapacityBytes();
 

@@ -62,7 +62,7 @@ public interface ShardStorage {
     boolean hasRoomForCommitted(long pendingBytes, long sizeBytes);
 
     /**
-     * Starts to receive a snapshot beside the state of {@code partition}. Requires cluster version 2.
+     * Starts to receive a snapshot beside the state of {@code partition}.
      *
      * @return null if the last attempt has shown that the disk cannot hold both
      */

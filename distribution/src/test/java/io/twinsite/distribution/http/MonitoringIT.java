@@ -81,7 +81,7 @@ class MonitoringIT {
         Conditions.waitUntilAsserted(() -> assertThat(CLUSTER.getStatus().sites())
                 .flatMap(SiteStatus::nodes)
                 .hasSize(6)
-                .allMatch(node -> node.clusterVersion() == 3));
+                .allMatch(node -> node.clusterVersion() == 4));
     }
 
     @Test

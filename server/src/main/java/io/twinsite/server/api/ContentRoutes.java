@@ -17,7 +17,6 @@ import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
-import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import java.util.List;
 
@@ -25,11 +24,9 @@ import java.util.List;
 final class ContentRoutes {
     private static final int MAX_REQUEST_BYTES = Limits.MAX_BODY_BYTES + Limits.MAX_ATTRIBUTE_BYTES + 64;
 
-    private final NodeServices services;
     private final DocumentGateway documents;
 
-    ContentRoutes(NodeServices services, DocumentGateway documents) {
-        this.services = services;
+    ContentRoutes(DocumentGateway documents) {
         this.documents = documents;
     }
 
@@ -42,10 +39,7 @@ final class ContentRoutes {
         Key key = request.parameters().getKey();
         Content content = decodeContent(request.body());
         Condition condition = DocumentHeaders.findCondition(request).orElse(Condition.NONE);
-        Update update = ContentWrites.createReplacement(
-                content,
-                () -> documents.inspectKey(services.self().site(), key).found(),
-                services.storage().getClusterVersion());
+        Update update = ContentWrites.createReplacement(content);
         return StoreResponses.executeWrite(documents, request, new Request.Write(key, update, condition), true);
     }
 

@@ -13,7 +13,6 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
-import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.LockResult;
@@ -99,33 +98,9 @@ final class DocumentRoutes {
         requireNoAbsenceCondition(request);
         Key key = request.parameters().getKey();
         Condition condition = DocumentHeaders.findMatchCondition(request).orElse(Condition.NONE);
-        boolean canSendCondition = documents.supportsLockConditions();
-        if (!canSendCondition && condition.kind() == Condition.Kind.CAS) {
-            requireMatchUnlessLocked(key, condition);
-        }
-        var lockRequest = new Request.Lock(key, duration.toMillis(), canSendCondition ? condition : Condition.NONE);
+        var lockRequest = new Request.Lock(key, duration.toMillis(), condition);
         var lock = StoreResponses.requireSuccess(documents.executeRequest(lockRequest), Response.LockGranted.class);
-        // This fails only if the leader did not test the condition.
-        var failure = LocalWriter.checkCondition(key, condition, lock.document().metadata());
-        if (failure != null) {
-            // If the unlock fails, the lock expires.
-            var _ = documents.executeRequest(new Request.Unlock(key, lock.token()));
-            throw new ApiException(ProblemCode.PRECONDITION_FAILED, failure.message());
-        }
         return ApiResponse.ofJson(new LockResult(Long.toUnsignedString(lock.token())));
-    }
-
-    /** Other clients would see the lock that a stale request takes and releases. */
-    private void requireMatchUnlessLocked(Key key, Condition condition) {
-        if (documents.executeRequest(new Request.Get(key, false)) instanceof Response.Found found
-                && !found.locked()
-                && !found.document().metadata().deleted()) {
-            var failure =
-                    LocalWriter.checkCondition(key, condition, found.document().metadata());
-            if (failure != null) {
-                throw new ApiException(ProblemCode.PRECONDITION_FAILED, failure.message());
-            }
-        }
     }
 
     private static void requireNoAbsenceCondition(ApiRequest request) {

@@ -46,7 +46,7 @@ public final class HttpApi {
 
         var routes = new ArrayList<Route>();
         routes.addAll(new DocumentRoutes(documents).getRoutes());
-        routes.addAll(new ContentRoutes(services, documents).getRoutes());
+        routes.addAll(new ContentRoutes(documents).getRoutes());
         routes.addAll(new ScanRoutes(services, router, replicas, documents).getRoutes());
         routes.addAll(new VerdictRoutes(gateways.verdicts()).getRoutes());
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
@@ -57,7 +57,7 @@ public final class HttpApi {
                         conflictLog,
                         services.config().tuning().clockSkewBound())
                 .getRoutes());
-        routes.addAll(new ReinsertionRoutes(services, gateways).getRoutes());
+        routes.addAll(new ReinsertionRoutes(gateways).getRoutes());
         routes.addAll(new RestoreRoutes(services, documents, conflictLog).getRoutes());
         routes.addAll(
                 new ChangeFeedRoutes(services, router, replicas, conflictLog, JsonViews::toConflictJson).getRoutes());

@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.twinsite.model.AttributeRules;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Limits;
@@ -27,7 +26,6 @@ import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
-import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,13 +42,11 @@ final class ReinsertionRoutes {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
 
-    private final NodeServices services;
     private final Gateways gateways;
 
     private record Destination(Site site, int partition) {}
 
-    ReinsertionRoutes(NodeServices services, Gateways gateways) {
-        this.services = services;
+    ReinsertionRoutes(Gateways gateways) {
         this.gateways = gateways;
     }
 
@@ -68,13 +64,6 @@ final class ReinsertionRoutes {
             itemsByDestination
                     .computeIfAbsent(destination, _ -> new ArrayList<>())
                     .add(new SalvagedItem.Conflict(conflict));
-        }
-        ClusterVersion clusterVersion = services.storage().getClusterVersion();
-        if (!clusterVersion.isActive(ClusterVersion.V3)) {
-            throw new ApiException(
-                    ProblemCode.INVALID_STATE,
-                    "conflict records can be put back from cluster version 3: cluster_version="
-                            + clusterVersion.getActiveVersion());
         }
         var deadline = Deadline.fromNow(RETRY_TIMEOUT);
         Blocking.runConcurrently(

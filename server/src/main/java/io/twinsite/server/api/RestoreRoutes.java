@@ -42,13 +42,11 @@ final class RestoreRoutes {
     private final Site localSite;
     private final DocumentGateway documents;
     private final ConflictLog conflictLog;
-    private final NodeServices services;
 
     RestoreRoutes(NodeServices services, DocumentGateway documents, ConflictLog conflictLog) {
         this.localSite = services.self().site();
         this.documents = documents;
         this.conflictLog = conflictLog;
-        this.services = services;
     }
 
     List<Route> getRoutes() {
@@ -91,11 +89,7 @@ final class RestoreRoutes {
         }
         var write = conflict.loserDeleted()
                 ? new Request.Write(id.key(), new Update.Delete(), condition)
-                : ContentWrites.createWrite(
-                        id.key(),
-                        conflict.loserContent(),
-                        current,
-                        services.storage().getClusterVersion());
+                : ContentWrites.createWrite(id.key(), conflict.loserContent(), current);
         WinnerContent content = readReplacedContent(id.key(), metadata);
         var replaced = current == null ? null : JsonViews.toWinnerJson(metadata.version(), metadata.vector(), content);
         boolean isInLog =

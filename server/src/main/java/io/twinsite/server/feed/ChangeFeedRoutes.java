@@ -1,17 +1,14 @@
 package io.twinsite.server.feed;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.partition.api.FeedPage;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictJson;
-import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.ReadBudget;
-import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
@@ -77,12 +74,6 @@ public final class ChangeFeedRoutes {
     }
 
     private ApiResponse streamConflicts(ApiRequest apiRequest) {
-        if (!services.storage().getClusterVersion().isActive(ClusterVersion.V2)) {
-            throw new ApiException(
-                    ProblemCode.INVALID_STATE,
-                    "the conflict feed is available once every node is upgraded: required_cluster_version="
-                            + ClusterVersion.V2);
-        }
         return streamFeed(apiRequest, conflictBudget, _ -> conflictFeed);
     }
 

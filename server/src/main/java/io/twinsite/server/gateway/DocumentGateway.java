@@ -1,6 +1,5 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
@@ -8,7 +7,6 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.api.Update;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.Shard;
@@ -44,8 +42,6 @@ public final class DocumentGateway {
     private final LocalReplicas replicas;
     private final QueuedWrites queuedWrites;
     private final Procedure<Request, Response> requestProcedure;
-    /** Has a name that release 0.1 lacks, because its leaders would ignore the flags of an edit. */
-    private final Procedure<Request, Response> editWithFlagsProcedure;
 
     private final Procedure<ReadQuery, ReadResult> readProcedure;
     private final Procedure<Key, KeyState> inspectProcedure;
@@ -70,8 +66,6 @@ public final class DocumentGateway {
         this.queuedWrites = new QueuedWrites(services, router, WRITE_POLICY);
         this.requestProcedure =
                 new Procedure<>(services, "document.execute", Request.class, Response.class, this::executeLocally);
-        this.editWithFlagsProcedure = new Procedure<>(
-                services, "document.edit_with_flags", Request.class, Response.class, this::executeLocally);
         this.readProcedure =
                 new Procedure<>(services, "document.read", ReadQuery.class, ReadResult.class, this::readLocally);
         this.inspectProcedure =
@@ -81,26 +75,12 @@ public final class DocumentGateway {
     /** Executes {@code request} at this site. */
     public Response executeRequest(Request request) {
         var policy = request instanceof Request.Get ? READ_POLICY : WRITE_POLICY;
-        boolean mayLoseFlags = request instanceof Request.Write write
-                && write.update() instanceof Update.Edit edit
-                && edit.flags() != null
-                && !services.storage().getClusterVersion().isActive(ClusterVersion.V2);
-        var procedure = mayLoseFlags ? editWithFlagsProcedure : requestProcedure;
-        return router.callLeader(router.getLocalSite(), request.key(), procedure, request, policy);
-    }
-
-    /** Returns whether every leader tests the condition of a {@link Request.Lock}. */
-    public boolean supportsLockConditions() {
-        return services.storage().getClusterVersion().isActive(ClusterVersion.V3);
+        return router.callLeader(router.getLocalSite(), request.key(), requestProcedure, request, policy);
     }
 
     /** Returns once {@code write} is answered or durably queued. The result waits for the response, and holds no body. */
     public Supplier<Response> startWrite(Request.Write write) {
-        if (services.storage().getClusterVersion().isActive(ClusterVersion.V3)) {
-            return queuedWrites.startWrite(write);
-        }
-        Response response = executeRequest(write);
-        return () -> response;
+        return queuedWrites.startWrite(write);
     }
 
     /**

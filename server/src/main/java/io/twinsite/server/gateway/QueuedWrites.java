@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a write in two calls, so that no node holds its body in memory while it waits behind a lock. The first call
- * ends when the write is durably queued, and the second waits for its result. Needs cluster version 3.
+ * ends when the write is durably queued, and the second waits for its result.
  */
 final class QueuedWrites {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);

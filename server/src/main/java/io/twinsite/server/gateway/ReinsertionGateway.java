@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Passes the items of discarded replicas and of backups to their partitions' leaders. Requires cluster version 3. */
+/** Passes the items of discarded replicas and of backups to their partitions' leaders. */
 public final class ReinsertionGateway {
     private static final Policy POLICY = new Policy(Duration.ofMillis(200), Duration.ofSeconds(60), true);
 

@@ -1,6 +1,5 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.salvage.WriteOrder;
@@ -38,9 +37,7 @@ public final class SalvageForwarder {
         Thread.ofPlatform().name("salvage-forwarder").daemon().start(() -> {
             while (true) {
                 Blocking.sleepFor(POLL_INTERVAL);
-                if (services.storage().getClusterVersion().isActive(ClusterVersion.V3)) {
-                    services.storage().getSalvage().listPendingFiles().forEach(this::forwardFile);
-                }
+                services.storage().getSalvage().listPendingFiles().forEach(this::forwardFile);
             }
         });
     }

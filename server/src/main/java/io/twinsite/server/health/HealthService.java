@@ -37,12 +37,7 @@ public final class HealthService {
     /** Call it before the log's writer starts. {@code failureHandler} stops the node. */
     public void startChecks(NodeServices services, EventLoop rpcLoop, Consumer<Throwable> failureHandler) {
         ClusterRpc rpc = services.rpc();
-        var monitor = new HealthMonitor(
-                services.self(),
-                health,
-                services.clock(),
-                rpc::sendHealthProbe,
-                services.storage().getClusterVersion());
+        var monitor = new HealthMonitor(services.self(), health, services.clock(), rpc::sendHealthProbe);
         rpc.setHealthMonitor(monitor);
         services.storage()
                 .getWal()

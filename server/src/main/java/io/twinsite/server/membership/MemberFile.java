@@ -1,7 +1,6 @@
 package io.twinsite.server.membership;
 
 import io.twinsite.files.RedundantFile;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.ConfigFiles;
 import java.io.IOException;
@@ -20,12 +19,8 @@ final class MemberFile {
         storage = new RedundantFile(file);
     }
 
-    /** Before {@link ClusterVersion#V2}, a release that ignores the copy may have changed the file. */
-    MemberTable readTable(ClusterVersion version) {
+    MemberTable readTable() {
         try {
-            if (!version.isActive(ClusterVersion.V2)) {
-                Files.deleteIfExists(storage.getCopy());
-            }
             if (storage.restoreFromCopy()) {
                 LOG.warn("restored the member list from its copy: file={}", storage.file());
             }

@@ -2,7 +2,6 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
@@ -34,10 +33,10 @@ final class MemberRegistry {
     private volatile MemberTable table;
     private final Map<NodeName, Member> reloadedMembers = new ConcurrentHashMap<>();
 
-    MemberRegistry(NodeConfig config, ClusterVersion version) {
+    MemberRegistry(NodeConfig config) {
         this.config = config;
         file = new MemberFile(config.dataDirectory().resolve(FILE_NAME));
-        MemberTable storedTable = file.readTable(version);
+        MemberTable storedTable = file.readTable();
         table = storedTable.mergeEntries(
                 config.getSelf().initial() ? List.of() : List.of(createConfiguredEntry(config.getSelf())));
     }

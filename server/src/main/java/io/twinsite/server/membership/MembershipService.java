@@ -2,7 +2,6 @@ package io.twinsite.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.http.MemberState;
@@ -55,9 +54,9 @@ public final class MembershipService {
     private @Nullable Deadline leavingPollDeadline;
     private @Nullable Deadline exitDeadline;
 
-    public MembershipService(NodeServices services, ClusterVersion version, List<Membership> initialMemberships) {
+    public MembershipService(NodeServices services, List<Membership> initialMemberships) {
         this.services = services;
-        registry = new MemberRegistry(services.config(), version);
+        registry = new MemberRegistry(services.config());
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
         placement = new PlacementService(services, registry, control);
@@ -122,7 +121,6 @@ public final class MembershipService {
         startLoop(
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
-        startLoop("empty-site", new EmptySiteDetector(services)::enableEpochsIfSiteStartedEmpty);
         startLoop("salvage-notices", LEAVING_POLL_INTERVAL, placement::announceSalvage);
         startLoop("salvage-queries", LEAVING_POLL_INTERVAL, placement::refreshSalvageHolders);
         startLoop("salvage-holders", placement::storeSalvageHolders);

@@ -1,6 +1,5 @@
 package io.twinsite.server.membership;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.gateway.Procedure;
@@ -48,7 +47,6 @@ final class PlacementService {
     /** Whether this node has reopened its removal, and its replicas count as pending salvage. */
     private volatile boolean isRemovalReopened;
 
-    private boolean hasAttemptedReopening;
     private boolean hasAnnouncedSalvage;
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
@@ -94,10 +92,7 @@ final class PlacementService {
      * without a node that is down, and only the leaders can tell whether its replicas need a salvage.
      */
     boolean reopenRemovalIfNeeded() {
-        // An earlier release's coordinator does not wait, so before version 3 the replicas justify only one attempt.
-        isRemovalReopened =
-                !hasAttemptedReopening || services.storage().getClusterVersion().isActive(ClusterVersion.V3);
-        hasAttemptedReopening = true;
+        isRemovalReopened = true;
         if (!hasPendingSalvage()) {
             return false;
         }
@@ -231,7 +226,7 @@ final class PlacementService {
         return isAnswerMissing || collectSalvageReports().holders().contains(node);
     }
 
-    /** Returns false if the node got the query and has not answered. One that is down, or of release 0.2.0, cannot be asked. */
+    /** Returns false if the node got the query and has not answered. One that is down cannot be asked. */
     private boolean querySalvage(Procedure<NodeId, Boolean> query, int nodeNumber) {
         var node = new NodeId(services.self().site(), nodeNumber);
         if (!services.rpc().isConnected(node)) {

@@ -1,8 +1,10 @@
 package io.twinsite.server.node;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
+import io.twinsite.server.migration.DirectoryMigration;
 import io.twinsite.server.task.PeriodicTask;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.DiskReserve;
@@ -50,8 +52,7 @@ public final class NodeStorage {
             engine = new LogStructuredEngine(
                     directory.getEngineDirectory(),
                     EngineOptions.createDefault(config.partitionCount(), config.shardCount())
-                            .withCacheBytes(tuning.cacheSize().bytes()),
-                    directory.getClusterVersion());
+                            .withCacheBytes(tuning.cacheSize().bytes()));
         } catch (CorruptionException e) {
             wal.close();
             throw e;
@@ -68,11 +69,12 @@ public final class NodeStorage {
     }
 
     /** Opens the node's data. An engine whose damage may cover every partition is set aside, and rebuilt by Raft. */
-    public static NodeStorage open(NodeConfig config) {
+    public static NodeStorage open(NodeConfig config, Credentials credentials) {
         var directory = DataDirectory.open(
                 config.dataDirectory(),
                 new DataDirectory.Identity(config.clusterId(), config.name().toString(), config.partitionCount()));
-        NodeConfig resolvedConfig = ShardCounts.resolveShardCount(config, directory.getClusterVersion());
+        DirectoryMigration.migrateIfNeeded(directory, config, credentials);
+        NodeConfig resolvedConfig = ShardCounts.resolveShardCount(config);
         try {
             return new NodeStorage(directory, resolvedConfig);
         } catch (CorruptionException e) {

@@ -1,12 +1,9 @@
 package io.twinsite.server.node;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.NodeConfig;
 
 /** Selects the shard count of a node whose configuration sets none (journal/shard-count.md). */
 final class ShardCounts {
-    /** The default of releases 0.1.0 and 0.1.1, which refuse a peer that has another count. */
-    private static final int VERSION_1_COUNT = 2;
 
     private static final int MAX_AUTOMATIC_COUNT = 8;
     private static final int CPUS_PER_SHARD = 2;
@@ -14,18 +11,13 @@ final class ShardCounts {
 
     private ShardCounts() {}
 
-    static NodeConfig resolveShardCount(NodeConfig config, ClusterVersion storedVersion) {
+    static NodeConfig resolveShardCount(NodeConfig config) {
         if (config.shardCount() != NodeConfig.AUTOMATIC_SHARD_COUNT) {
             return config;
         }
-        // Earlier releases do not start with a configuration that names a layout.
-        boolean areAllNodesUpgraded =
-                storedVersion.isActive(ClusterVersion.V2) || config.initialReplicaLayout() != null;
         Runtime runtime = Runtime.getRuntime();
         return config.withShardCount(
-                areAllNodesUpgraded
-                        ? computeShardCount(runtime.availableProcessors(), runtime.maxMemory(), config.partitionCount())
-                        : VERSION_1_COUNT);
+                computeShardCount(runtime.availableProcessors(), runtime.maxMemory(), config.partitionCount()));
     }
 
     /** Returns a power of two, so that a shard overlaps few shards of a different machine. */

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
@@ -107,17 +106,6 @@ public final class PeerChannel {
             @Override
             public void sendFrame(NodeId target, int shardIndex, FrameKind kind, byte[] buffer, int length) {
                 PeerChannel.this.sendFrame(target, shardIndex, kind, buffer, length);
-            }
-
-            @Override
-            public int getPeerVersion(NodeId target, int shardIndex) {
-                PeerConnection connection = connections.get(new Endpoint(target, shardIndex));
-                return connection == null ? ClusterVersion.LATEST : connection.getPeerVersion();
-            }
-
-            @Override
-            public boolean isPeerConnected(NodeId target, int shardIndex) {
-                return connections.containsKey(new Endpoint(target, shardIndex));
             }
         };
     }

@@ -27,7 +27,7 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     static final int MAX_FRAME_BYTES = 256 << 20;
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 3;
-    private static final int MAX_HANDSHAKE_BYTES = 1024;
+    static final int MAX_HANDSHAKE_BYTES = 1024;
     private static final int CONTROL_CODE = 0;
     private static final WriteBufferWaterMark SEND_BUFFER_LIMIT = new WriteBufferWaterMark(48 << 20, 64 << 20);
 
@@ -75,22 +75,18 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         handshake.sendGreeting();
     }
 
-    /** Returns false, and drops the frame, if the connection is closed or full, or the peer cannot read {@code kind}. */
+    /** Returns false, and drops the frame, if the connection is closed or full. */
     boolean sendFrame(FrameKind kind, byte[] buffer, int length) {
         if (handshake.getPeerVersion() < identity.clusterVersion().getActiveVersion()) {
             // The version rose after the handshake, and the peer would store formats that it cannot read.
             close();
             return false;
         }
-        if (!channel.isWritable() || handshake.getPeerVersion() < kind.getFirstVersion()) {
+        if (!channel.isWritable()) {
             return false;
         }
         writeFrame(kind.getCode(), buffer, length);
         return true;
-    }
-
-    int getPeerVersion() {
-        return handshake.getPeerVersion();
     }
 
     void close() {
@@ -142,13 +138,11 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void admitProcess(NodeId node) {
         long processId = handshake.getPeerProcessId();
-        if (processId != PeerProcesses.UNKNOWN_PROCESS_ID) {
-            boolean isVoter = node.site() == identity.self().site();
-            runAfterClose(identity.processes().admitConnection(node, processId, isDialed, isVoter, () -> {
-                hasFailed = true;
-                close();
-            }));
-        }
+        boolean isVoter = node.site() == identity.self().site();
+        runAfterClose(identity.processes().admitConnection(node, processId, isDialed, isVoter, () -> {
+            hasFailed = true;
+            close();
+        }));
     }
 
     private void writeFrame(int code, byte[] payload, int length) {

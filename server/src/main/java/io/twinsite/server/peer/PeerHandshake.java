@@ -32,9 +32,9 @@ final class PeerHandshake {
     private final Consumer<byte[]> sender;
     private final byte[] localGreeting;
     private byte @Nullable [] remoteGreeting;
-    private int peerVersion = ClusterVersion.V1;
+    private int peerVersion;
     private ShardId peerShard;
-    private long peerProcessId = PeerProcesses.UNKNOWN_PROCESS_ID;
+    private long peerProcessId;
 
     /** {@code dialedPeer} is null on the accepting side. {@code shardIndex} is 0 on the RPC channel. */
     PeerHandshake(PeerIdentity identity, int shardIndex, @Nullable NodeId dialedPeer, Consumer<byte[]> sender) {
@@ -102,26 +102,39 @@ final class PeerHandshake {
         if (peer.equals(identity.self()) || (dialedPeer != null && !dialedPeer.equals(peer))) {
             throw new MalformedDataException("unexpected peer: name=%s, dialed_name=%s".formatted(peer, dialedPeer));
         }
-        // The greeting of releases 0.1.0 and 0.1.1 ends with the nonce.
+        peerVersion = readVersionAfterSettings(greeting);
+        requireCompatibleRelease(peer);
+        peerShard = readShard(greeting, Integer.parseInt(settings.group(2)));
+        peerProcessId = greeting.readLong();
+        return peer;
+    }
+
+    /** Returns the highest cluster version that the sender of {@code message}, a greeting, claims to read. */
+    static int readSupportedVersion(byte[] message) {
+        var greeting = new ByteReader(message);
+        var _ = NodeId.readFrom(greeting);
+        var _ = greeting.readString();
+        return readVersionAfterSettings(greeting);
+    }
+
+    private static int readVersionAfterSettings(ByteReader greeting) {
         greeting.readBytes();
-        peerVersion = greeting.hasRemaining() ? greeting.readByte() : ClusterVersion.V1;
+        // The greeting of releases 0.1.0 and 0.1.1 ends with the nonce.
+        return greeting.hasRemaining() ? greeting.readByte() : 1;
+    }
+
+    private void requireCompatibleRelease(NodeId peer) {
         int activeVersion = identity.clusterVersion().getActiveVersion();
         if (peerVersion < activeVersion) {
             throw new MalformedDataException(
                     "the peer must be upgraded: name=%s, supported_version=%d, cluster_version=%d"
                             .formatted(peer, peerVersion, activeVersion));
         }
-        int peerShardCount = Integer.parseInt(settings.group(2));
-        if (peerVersion >= ClusterVersion.V2) {
-            peerShard = readShard(greeting, peerShardCount);
-            // The greeting of release 0.2.0 ends here, and that release ignores further bytes.
-            peerProcessId = greeting.hasRemaining() ? greeting.readLong() : PeerProcesses.UNKNOWN_PROCESS_ID;
-        } else if (peerShardCount != identity.shardCount()) {
+        if (peer.site() == identity.self().site() && peerVersion != ClusterVersion.LATEST) {
             throw new MalformedDataException(
-                    "shard_count must be equal until the peer is upgraded: %s has shard_count=%d, %s has shard_count=%d"
-                            .formatted(peer, peerShardCount, identity.self(), identity.shardCount()));
+                    "all nodes of a site must run one release: %s has supported_version=%d, %s has supported_version=%d"
+                            .formatted(peer, peerVersion, identity.self(), ClusterVersion.LATEST));
         }
-        return peer;
     }
 
     private static ShardId readShard(ByteReader greeting, int shardCount) {
@@ -133,7 +146,6 @@ final class PeerHandshake {
         return new ShardId(shardIndex, shardCount);
     }
 
-    /** Releases 0.1.0 and 0.1.1 require this text to equal their own. */
     private String formatSettings() {
         return identity.clusterSettings() + SHARD_COUNT_PREFIX + identity.shardCount();
     }

@@ -40,7 +40,7 @@ public record PeerIdentity(
 
     public static PeerIdentity fromConfig(NodeConfig config, Credentials credentials, ClusterVersion clusterVersion) {
         TlsFiles tls = config.tls();
-        // Releases 0.1.0 and 0.1.1 know only the disjoint layout, and do not name it.
+        // Release 0.3.0 requires the same text, which does not name the disjoint layout.
         String layout =
                 config.getInitialReplicaLayout() == ReplicaLayout.DISJOINT ? "" : " initial_replica_layout=overlapping";
         return new PeerIdentity(

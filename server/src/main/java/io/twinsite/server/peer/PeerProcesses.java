@@ -14,8 +14,6 @@ import java.util.Set;
  * site, they would close each other's connections. Thread-safe.
  */
 public final class PeerProcesses {
-    /** The process ID of a peer of release 0.2.0 or earlier. */
-    static final long UNKNOWN_PROCESS_ID = 0;
 
     private final long localProcessId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     private final Map<NodeId, AdmittedProcess> admittedProcesses = new HashMap<>();

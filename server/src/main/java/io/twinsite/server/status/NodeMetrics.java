@@ -73,7 +73,9 @@ final class NodeMetrics {
         NodeStatus status = report.toNodeStatus();
         metrics.addVersion(status.version());
         metrics.addGauge(
-                "cluster_version", "The version of the formats that the node writes.", status.clusterVersion());
+                "cluster_version",
+                "The version of the formats that the node sends to the other site.",
+                status.clusterVersion());
         metrics.addGauge("replicas", "Partition replicas on the node.", status.replicaCount());
         metrics.addGauge("leader_replicas", "Replicas that lead their partition.", status.leaderCount());
         metrics.addGauge(

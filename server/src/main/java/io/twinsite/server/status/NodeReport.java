@@ -96,7 +96,7 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
                 node.toString(),
                 true,
                 resources.version(),
-                Math.max(1, resources.clusterVersion()),
+                resources.clusterVersion(),
                 resources.uptimeMillis(),
                 (int) streamLedPartitions().count(),
                 shards.stream().mapToInt(ShardReport::replicaCount).sum(),

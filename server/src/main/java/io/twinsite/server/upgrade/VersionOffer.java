@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * One node's part in the negotiation. Releases 0.1.0 and 0.1.1 make no offer.
+ * One node's part in the negotiation.
  *
  * @param offeredVersion the highest cluster version to which the node agrees
  */
@@ -19,11 +19,11 @@ record VersionOffer(NodeId node, int activeVersion, int offeredVersion, List<Nod
     static int selectVersion(List<VersionOffer> offers) {
         Set<NodeId> nodes = offers.stream().map(VersionOffer::node).collect(Collectors.toSet());
         int activeVersion =
-                offers.stream().mapToInt(VersionOffer::activeVersion).max().orElse(ClusterVersion.V1);
+                offers.stream().mapToInt(VersionOffer::activeVersion).max().orElse(ClusterVersion.OLDEST);
         int agreedVersion = offers.stream()
-                .mapToInt(offer -> nodes.containsAll(offer.members) ? offer.offeredVersion : ClusterVersion.V1)
+                .mapToInt(offer -> nodes.containsAll(offer.members) ? offer.offeredVersion : ClusterVersion.OLDEST)
                 .min()
-                .orElse(ClusterVersion.V1);
+                .orElse(ClusterVersion.OLDEST);
         return Math.min(ClusterVersion.LATEST, Math.max(activeVersion, agreedVersion));
     }
 }

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ClockAcceptance;
@@ -79,9 +78,7 @@ class OpenApiTest {
 
         NodeServices services = createIdleServices();
         assertThat(HttpApi.createRoutes(
-                        services,
-                        Gateways.createGateways(services),
-                        new MembershipService(services, ClusterVersion.createLatest(), List.of())))
+                        services, Gateways.createGateways(services), new MembershipService(services, List.of())))
                 .map(route -> new Operation(
                         toLowerCase(route.method()),
                         route.pathTemplate(),

@@ -3,7 +3,6 @@ package io.twinsite.server.kv;
 import static io.twinsite.server.node.IdleServices.createIdleServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeName;
@@ -22,8 +21,7 @@ class NodeBackendTest {
     @Test
     void listsKvPortOfRunningNodeThatLeadsNothing() {
         var peerShards = new PeerShards(ShardId.SINGLE, (_, _, _, _, _) -> {});
-        var announcer = new LeaderAnnouncer(
-                services.self(), services.clock(), peerShards, services.leaders(), ClusterVersion.createLatest());
+        var announcer = new LeaderAnnouncer(services.self(), services.clock(), peerShards, services.leaders());
         announcer.recordLeader(0, 3, 1);
         announcer.tick();
 

@@ -3,7 +3,6 @@ package io.twinsite.server.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.MemberState;
@@ -27,8 +26,7 @@ class MemberFileTest {
         new MemberFile(file).writeTable(table);
 
         assertThat(file).content().contains("\"state\": \"DRAINED\"");
-        assertThat(new MemberFile(file).readTable(ClusterVersion.createLatest()))
-                .isEqualTo(table);
+        assertThat(new MemberFile(file).readTable()).isEqualTo(table);
     }
 
     @Test
@@ -38,29 +36,15 @@ class MemberFileTest {
         String intactText = Files.readString(file);
         Files.writeString(file, intactText.replace('1', '3'));
 
-        assertThat(new MemberFile(file).readTable(ClusterVersion.createLatest()))
-                .isEqualTo(MemberTable.EMPTY);
+        assertThat(new MemberFile(file).readTable()).isEqualTo(MemberTable.EMPTY);
         assertThat(file).hasContent(intactText);
-    }
-
-    @Test
-    void keepsChangeThatEarlierReleaseMadeAfterRollback() throws IOException {
-        Path file = directory.resolve("members.json");
-        new MemberFile(file).writeTable(MemberTable.EMPTY);
-        String changedText = Files.readString(file) + "\n\n";
-        Files.writeString(file, changedText);
-
-        var _ = new MemberFile(file).readTable(new ClusterVersion(ClusterVersion.V1));
-        var _ = new MemberFile(file).readTable(ClusterVersion.createLatest());
-
-        assertThat(Files.readString(file)).isEqualTo(changedText);
     }
 
     @Test
     void namesRemedyForDamagedFileWithoutCopy() throws IOException {
         Path file = Files.writeString(directory.resolve("members.json"), "{");
 
-        assertThatThrownBy(() -> new MemberFile(file).readTable(ClusterVersion.createLatest()))
+        assertThatThrownBy(() -> new MemberFile(file).readTable())
                 .hasMessageContainingAll(file.toString(), "that of another node");
     }
 }

@@ -3,7 +3,6 @@ package io.twinsite.server.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.NodeName;
@@ -86,7 +85,7 @@ class MemberRegistryTest {
                         "east-1", "east-2", "east-3", "east-4", "east-5", "east-6", "west-1", "west-2", "west-3")
                 .map(MemberRegistryTest::createMember)
                 .toList();
-        return new MemberRegistry(createConfig(directory, "test", members), ClusterVersion.createLatest());
+        return new MemberRegistry(createConfig(directory, "test", members));
     }
 
     private static NodeConfig createConfig(Path directory, String clusterId, List<Member> members) {

@@ -13,11 +13,11 @@ class VersionOfferTest {
             List.of(new NodeId(Site.EAST, 1), new NodeId(Site.WEST, 1), new NodeId(Site.WEST, 2));
 
     @ParameterizedTest
-    @CsvSource({"1,2,2,2", "1,1,2,1", "1,2,3,1", "2,2,3,2"})
+    @CsvSource({"3,4,2,4", "3,3,2,3", "3,4,3,3", "4,4,3,4"})
     void selectsVersionThatIsActiveOrOfferedByEveryMember(
             int peerActiveVersion, int peerOfferedVersion, int peerMemberCount, int expectedVersion) {
         var offers = List.of(
-                new VersionOffer(NODES.get(0), 1, 2, NODES.subList(0, 2)),
+                new VersionOffer(NODES.get(0), 3, 4, NODES.subList(0, 2)),
                 new VersionOffer(
                         NODES.get(1), peerActiveVersion, peerOfferedVersion, NODES.subList(0, peerMemberCount)));
 

@@ -38,7 +38,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -325,22 +324,6 @@ class RecordRepairTest {
         healLink.run();
 
         waitForRepairWithoutLoss(leader);
-    }
-
-    @Test
-    void rebuildsReplicaWhosePeersSupplyNoRecordCopies() {
-        var leader = getLeader();
-        cluster.setFirstVersionNodes(cluster.getNodes().stream()
-                .filter(node -> node != leader.node())
-                .map(SimulatedNode::getId)
-                .collect(Collectors.toSet()));
-        flipBits(List.of(leader.node()), BODY);
-
-        waitForRepairWithoutLoss(leader);
-
-        scenario.waitUntilQuiescent();
-        assertThat(leader.listDocuments()).hasSize(1);
-        assertThat(readBody(EAST)).isEqualTo(BODY);
     }
 
     @Test

@@ -30,7 +30,7 @@ public sealed interface Request {
     /**
      * Locks a live document. Answered with {@link Response.LockGranted}.
      *
-     * @param condition must hold at the grant. Needs cluster version 3: earlier releases neither send nor read it
+     * @param condition must hold at the grant
      */
     record Lock(Key key, long durationMillis, Condition condition) implements Request {
         public Lock {

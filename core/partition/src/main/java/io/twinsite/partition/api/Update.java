@@ -23,7 +23,7 @@ public sealed interface Update {
         };
     }
 
-    /** Computes the new body from the current one when it is applied. Needs cluster version 2 to join a lock's queue. */
+    /** Computes the new body from the current one when it is applied. */
     sealed interface Transform extends Update {}
 
     /**
@@ -66,8 +66,8 @@ public sealed interface Update {
      *
      * @param body the new body, or null to keep the current one
      * @param importOnly whether the edit fails with {@link ErrorCode#FORBIDDEN} unless it is an import (rule 6)
-     * @param flags the flags of the new body, or null to keep the current ones; needs cluster version 2
-     * @param clearsUserAttributes whether all user attributes are removed before {@code edits}; needs cluster version 3
+     * @param flags the flags of the new body, or null to keep the current ones
+     * @param clearsUserAttributes whether all user attributes are removed before {@code edits}
      */
     record Edit(
             List<AttributeEdit> edits,

@@ -2,7 +2,6 @@ package io.twinsite.partition.conflict;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
@@ -60,8 +59,7 @@ final class ConflictAges {
     void registerRecord(long sequence, long detectedMillis) {
         long offsetNanos =
                 TimeUnit.MILLISECONDS.toNanos(detectedMillis) - state.getClock().getNanos();
-        if (!hasOffset(openSegment, offsetNanos)
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (!hasOffset(openSegment, offsetNanos)) {
             openSegment = new Segment(state.getClock().logReading(), offsetNanos);
             state.putRecord(Table.PURGED_RANGES, encodeSegmentKey(sequence), openSegment.encode());
         }
@@ -81,9 +79,7 @@ final class ConflictAges {
      * them. A second segment ends it, so that its offset delays no purge by more than the minimum age.
      */
     void registerEarlierRecords() {
-        if (hasFirstSegment
-                || state.getValue(HeaderField.CONFLICT_COUNT) == 0
-                || !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (hasFirstSegment || state.getValue(HeaderField.CONFLICT_COUNT) == 0) {
             return;
         }
         Boolean hasRow = loads.tryRead(

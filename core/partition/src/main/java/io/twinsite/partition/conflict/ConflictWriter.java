@@ -59,12 +59,12 @@ public final class ConflictWriter {
                 WinnerContent.NOT_RECORDED));
     }
 
-    /** Adds a record whose ID the log does not hold yet. From cluster version 2, adds its winner's content too. */
+    /** Adds a record whose ID the log does not hold yet, and its winner's content. */
     public void addRecord(ConflictRecord conflict) {
         insertRecord(conflict, sequence -> winners.addReference(conflict.key(), conflict.winnerVersion(), sequence));
     }
 
-    /** Adds a discarded replica's record with its own winner, unless the log holds it. Requires cluster version 2. */
+    /** Adds a discarded replica's record with its own winner, unless the log holds it. */
     public void reinsertRecord(ConflictRecord conflict) {
         byte[] value = state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(conflict.key(), conflict.loserVersion()));
         if (value == null) {
@@ -83,9 +83,7 @@ public final class ConflictWriter {
         byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
         long sequence = state.incrementSequence(HeaderField.CONFLICTS_LOST);
         ages.registerRecord(sequence, conflict.detectedMillis());
-        var stored = winners.isEnabled()
-                ? addReferences(id, conflict, sequence, winnerWriter.apply(sequence))
-                : new StoredConflict(conflict, ConflictReferences.NONE);
+        var stored = addReferences(id, conflict, sequence, winnerWriter.apply(sequence));
         state.putRecord(Table.CONFLICTS, id, stored.encode());
         state.putRecord(
                 Table.CONFLICTS_BY_TIME,

@@ -12,14 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Provides the contents on which the edits that lose to a lock holder are evaluated: the document as it was while
- * locked, and then each loser's result. Before cluster version 2 it retains no content.
+ * locked, and then each loser's result.
  */
 public record LoserBases(LeaderState state, WinnerStore winners, Key key) {
     /** Reads the document, and returns an action that retains it once the holder's write has the given version. */
     public Consumer<Version> readLockedContent(DocumentMetadata current) {
-        if (!winners.isEnabled()) {
-            return _ -> {};
-        }
         WinnerContent content = winners.readDocument(key, current);
         return holderVersion -> winners.putContent(WinnerRows.encodeLockedContentKey(key, holderVersion), content);
     }
@@ -38,8 +35,6 @@ public record LoserBases(LeaderState state, WinnerStore winners, Key key) {
     }
 
     public void releaseLockedContent(Version holderVersion) {
-        if (winners.isEnabled()) {
-            state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeLockedContentKey(key, holderVersion));
-        }
+        state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeLockedContentKey(key, holderVersion));
     }
 }

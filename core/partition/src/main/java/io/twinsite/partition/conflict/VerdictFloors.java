@@ -2,7 +2,6 @@ package io.twinsite.partition.conflict;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
@@ -43,7 +42,7 @@ public final class VerdictFloors {
                 version.timestamp(),
                 state.getClock().getFloorLimit().getNanos(),
                 context.getSettings().clockSkewBound().toNanos());
-        if (!isFuture || !context.getClusterVersion().isActive(ClusterVersion.V2)) {
+        if (!isFuture) {
             state.raiseValue(getField(context, version.site()), version.timestamp());
             return;
         }

@@ -1,6 +1,5 @@
 package io.twinsite.partition.conflict;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
@@ -50,7 +49,7 @@ public final class WinnerStore {
      * Otherwise the loser must join the document's queue, whose drain waits for all three.
      */
     public boolean canCopyNow(Key key, DocumentMetadata current) {
-        if (!isEnabled() || current.deleted() || findCopy(key, current.version()) != null) {
+        if (current.deleted() || findCopy(key, current.version()) != null) {
             return true;
         }
         if (!resourceLimits.hasWinnerCapacity()) {
@@ -73,8 +72,7 @@ public final class WinnerStore {
     /** Runs {@code write}. If it replaces a lock holder's {@code version}, keeps that content for later losers. */
     public void runRetainingHolder(Key key, Version version, Runnable write) {
         var before = state.getMetadata(key);
-        WinnerContent content =
-                isEnabled() && before != null && before.version().equals(version) ? readDocument(key, before) : null;
+        WinnerContent content = before != null && before.version().equals(version) ? readDocument(key, before) : null;
         write.run();
         if (content != null && isReplaced(key, version)) {
             putContent(WinnerRows.encodeHolderKey(key, version), content);
@@ -92,10 +90,6 @@ public final class WinnerStore {
         if (isReplaced(key, version)) {
             state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeHolderKey(key, version));
         }
-    }
-
-    boolean isEnabled() {
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
 
     /** Stores or shares the content of {@code version} for the record with {@code sequence}. */
@@ -150,7 +144,7 @@ public final class WinnerStore {
 
     private boolean isReplaced(Key key, Version version) {
         var current = state.getMetadata(key);
-        return isEnabled() && (current == null || !current.version().equals(version));
+        return current == null || !current.version().equals(version);
     }
 
     private WinnerContent readWinner(Key key, Version version) {

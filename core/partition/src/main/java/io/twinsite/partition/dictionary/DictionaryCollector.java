@@ -1,6 +1,5 @@
 package io.twinsite.partition.dictionary;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.ShardContext;
@@ -80,7 +79,6 @@ public final class DictionaryCollector {
                 / context.getDictionaries().getReviewInterval().toNanos();
         return intervalCount > itemCount / ITEMS_PER_INTERVAL
                 && state.getCommitted().getStorage().getAppliedIndex() != scannedIndex
-                && context.getClusterVersion().isActive(ClusterVersion.V3)
                 && !dictionaries.listIds().isEmpty();
     }
 

@@ -2,7 +2,6 @@ package io.twinsite.partition.dictionary;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -64,12 +63,10 @@ public final class PartitionDictionaries {
         targetCheckpoint = position.checkpoint();
         targetSequences.values().removeIf(sequence -> sequence <= targetCheckpoint);
         position.dictionaryIds().forEach(id -> targetSequences.put(id, 0L));
-        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-            sessionDictionaryIds = storedIds.stream()
-                    .filter(id -> !position.dictionaryIds().contains(id))
-                    .toList();
-            sessionDictionaryIds.forEach(id -> targetSequences.put(id, Mutation.NO_SEQUENCE));
-        }
+        sessionDictionaryIds = storedIds.stream()
+                .filter(id -> !position.dictionaryIds().contains(id))
+                .toList();
+        sessionDictionaryIds.forEach(id -> targetSequences.put(id, Mutation.NO_SEQUENCE));
         storedIds.forEach(this::streamDictionaryIfMissing);
     }
 

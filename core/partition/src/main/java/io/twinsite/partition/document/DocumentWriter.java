@@ -1,7 +1,6 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.Attributes;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -55,9 +54,7 @@ public final class DocumentWriter {
      * only let a write succeed: a refusal, a duplicate or a loss needs {@link #getMetadata}, which compares the key.
      */
     public @Nullable DocumentMetadata findCachedMetadata(Key key) {
-        var metadata = state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
-                ? state.findCachedMetadata(key)
-                : null;
+        var metadata = state.findCachedMetadata(key);
         return metadata == null || metadata.deleted() || restoreGap.needsChangeSequence(metadata) ? null : metadata;
     }
 
@@ -217,9 +214,6 @@ public final class DocumentWriter {
     public void removeTombstone(Key key, DocumentMetadata current) {
         var tombstone = removeDocument(key, current);
         state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.version().timestamp());
-        if (!hasCasFloor()) {
-            state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.cas());
-        }
         state.getContext().countEvent(StoreCounter.TOMBSTONES_PURGED);
     }
 
@@ -233,16 +227,10 @@ public final class DocumentWriter {
             writeReplicated(key, current, current.version(), current.vector(), null);
             tombstone = getMetadata(key);
         }
-        if (hasCasFloor()) {
-            state.raiseValue(HeaderField.CAS_FLOOR, tombstone.cas());
-        }
+        state.raiseValue(HeaderField.CAS_FLOOR, tombstone.cas());
         state.addValue(HeaderField.TOMBSTONE_COUNT, -1);
         state.addEffect(new Effect.RemoveDocument(key, tombstone.changeSequence()));
         return tombstone;
-    }
-
-    private boolean hasCasFloor() {
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
 
     private Document createDocument(

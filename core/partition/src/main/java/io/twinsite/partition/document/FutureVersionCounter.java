@@ -1,6 +1,5 @@
 package io.twinsite.partition.document;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.ShardContext;
@@ -59,8 +58,7 @@ final class FutureVersionCounter {
         storeLimit();
         boolean isDue =
                 (isOutdated || earliestTimestamp <= getThreshold()) && context.getMonotonicNanos() - nextScanNanos >= 0;
-        // Before version 2 a scan's limit cannot be stored, and every new leader would repeat the scan.
-        boolean isUseful = hasFutureLimit() || (!isLimitKnown && canStoreLimit());
+        boolean isUseful = hasFutureLimit() || !isLimitKnown;
         if (isDue && isUseful && !isScanning) {
             isScanning = true;
             isOutdated = false;
@@ -80,13 +78,8 @@ final class FutureVersionCounter {
         return context.getWallNanos() + context.getSettings().clockSkewBound().toNanos();
     }
 
-    private boolean canStoreLimit() {
-        return context.getClusterVersion().isActive(ClusterVersion.V2)
-                || state.getValue(HeaderField.FUTURE_VERSION_LIMIT) != 0;
-    }
-
     private void storeLimit() {
-        if (isLimitKnown && canStoreLimit()) {
+        if (isLimitKnown) {
             state.setValueLazily(HeaderField.FUTURE_VERSION_LIMIT, Math.max(1, limitTimestamp));
         }
     }

@@ -1,7 +1,6 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.Attributes;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
@@ -175,13 +174,12 @@ public final class LocalWriter {
     /** Logs the request of {@code write}, as {@code version}, because it has met {@code failure} and no client waits. */
     public void recordFailure(Request.Write write, Failure failure, Version version) {
         var current = documents.getMetadata(write.key());
-        boolean canEncodeReason = state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
         conflicts.recordLoss(
                 write.key(),
                 version,
                 ConflictRecord.BodyState.NOT_EVALUATED,
                 RequestContents.createContent(write.update(), failure.message()),
-                canEncodeReason ? ConflictRecord.Reason.NOT_APPLICABLE : ConflictRecord.Reason.LOCK_HOLDER,
+                ConflictRecord.Reason.NOT_APPLICABLE,
                 current.version(),
                 current.vector());
     }

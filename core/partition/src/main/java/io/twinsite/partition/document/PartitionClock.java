@@ -1,6 +1,5 @@
 package io.twinsite.partition.document;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
@@ -77,8 +76,7 @@ public final class PartitionClock {
         }
         futureVersions.raiseLimit(timestamp);
         var context = state.getContext();
-        // A leader of version 1 would not cap the arrival times of queued writes.
-        if (context.getSiteTime().isConfirmed() && context.getClusterVersion().isActive(ClusterVersion.V2)) {
+        if (context.getSiteTime().isConfirmed()) {
             state.setValue(HeaderField.HYBRID_CLOCK, nowNanos);
             for (var field : List.of(HeaderField.BRANCH_END_TIMESTAMP, HeaderField.RESTART_TIMESTAMP)) {
                 state.setValue(field, Math.min(nowNanos, state.getValue(field)));

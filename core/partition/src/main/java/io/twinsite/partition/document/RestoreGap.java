@@ -1,6 +1,5 @@
 package io.twinsite.partition.document;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -55,7 +54,7 @@ final class RestoreGap {
         this.state = state;
         this.mayHaveLostCasValues = mayHaveLostCasValues;
         long timestamp = state.getValue(HeaderField.HYBRID_CLOCK);
-        if (state.mayHaveRegressed() && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (state.mayHaveRegressed()) {
             state.setValueLazily(HeaderField.RESTART_CHANGE_SEQUENCE, state.getValue(HeaderField.CHANGE_SEQUENCE));
             state.setValueLazily(HeaderField.RESTART_TIMESTAMP, Math.max(1, timestamp));
         }

@@ -2,7 +2,6 @@ package io.twinsite.partition.feed;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -26,15 +25,13 @@ public final class ChangeRing implements RingContent {
     private static final int MAX_RECORD_BYTES = HEAD_BYTES + Limits.MAX_KEY_BYTES;
     private static final Change.Kind[] KINDS = Change.Kind.values();
 
-    private final ClusterVersion clusterVersion;
     private final int capacityBytes;
     // A record that starts before capacityBytes runs on into the padding, of which the buffer's start gets a copy.
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long restoredStartOffset;
     private long endOffset;
 
-    public ChangeRing(int capacityBytes, ClusterVersion clusterVersion) {
-        this.clusterVersion = clusterVersion;
+    public ChangeRing(int capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 
@@ -71,11 +68,6 @@ public final class ChangeRing implements RingContent {
     void writeRecord(long offset, ByteWriter writer) {
         int position = seekRecord(offset).position();
         writer.writeRaw(buffer.array(), position + Long.BYTES, getRecordBytes(position) - Long.BYTES);
-    }
-
-    @Override
-    public boolean isPersistent() {
-        return clusterVersion.isActive(ClusterVersion.V3);
     }
 
     @Override

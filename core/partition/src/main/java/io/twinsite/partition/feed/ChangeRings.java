@@ -1,6 +1,5 @@
 package io.twinsite.partition.feed;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.ShardStorage;
 
 /**
@@ -11,9 +10,8 @@ import io.twinsite.storage.ShardStorage;
  */
 public record ChangeRings(ChangeRing applied, ChangeRing imported) {
     /** Restores two rings of {@code capacityBytes} each from the files of {@code storage}. */
-    public static ChangeRings open(ShardStorage storage, int capacityBytes, ClusterVersion clusterVersion) {
-        var rings = new ChangeRings(
-                new ChangeRing(capacityBytes, clusterVersion), new ChangeRing(capacityBytes, clusterVersion));
+    public static ChangeRings open(ShardStorage storage, int capacityBytes) {
+        var rings = new ChangeRings(new ChangeRing(capacityBytes), new ChangeRing(capacityBytes));
         storage.attachRing("changes", rings.applied);
         storage.attachRing("imported", rings.imported);
         return rings;

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the entries of the durable queues. From cluster version 2, a local write may end with a reply address. */
+/** Encodes the entries of the durable queues. A local write may end with a reply address. */
 final class DeferredWriteCodec {
     private static final int REPLICATED = 1;
     private static final int LOCAL_PUT = 2;
@@ -79,12 +79,7 @@ final class DeferredWriteCodec {
         return writer.toByteArray();
     }
 
-    /** Encodes a write that cluster version 1 has no code for, as the body of a put whose condition is false. */
-    static byte[] encodeWrappedValue(DeferredWrite.Local local) {
-        var wrapper = new Request.Write(local.write().key(), new Update.Put(0, encodeValue(local)), WRAPPER_CONDITION);
-        return encodeValue(new DeferredWrite.Local(wrapper, local.arrivalTimestamp(), null, 0));
-    }
-
+    /** Cluster version 1 stored a write for which it had no code as the body of a put whose condition is false. */
     static DeferredWrite decodeValue(Key key, byte[] value) {
         var deferred = decodeEntry(key, value);
         while (deferred instanceof DeferredWrite.Local local

@@ -1,6 +1,5 @@
 package io.twinsite.partition.lock;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -417,20 +416,13 @@ final class DocumentLock {
         return new Response.LockGranted(lockRecord.token, new Document(key, metadata, content));
     }
 
-    // A leader that reads only version 1 would take a positive token for a CAS.
     private long createToken() {
-        var random = state.getContext().getRandom();
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2)
-                ? random.nextLong(Limits.MIN_LOCK_TOKEN, Long.MAX_VALUE)
-                : random.nextLong(Long.MIN_VALUE, Condition.LOCK_SENTINEL);
+        return state.getContext().getRandom().nextLong(Limits.MIN_LOCK_TOKEN, Long.MAX_VALUE);
     }
 
     private void saveRecord() {
         if (isLocked() || lockRecord.getQueueLength() > 0) {
-            state.putRecord(
-                    Table.LOCKS,
-                    key.getBytes(),
-                    lockRecord.encode(state.getContext().getClusterVersion()));
+            state.putRecord(Table.LOCKS, key.getBytes(), lockRecord.encode());
         } else {
             state.deleteRecord(Table.LOCKS, key.getBytes());
             onRemoved.run();

@@ -20,6 +20,8 @@ public final class LockRecord {
     /** Precedes the format version. A record of version 1 has neither, and starts with its token. */
     private static final long VERSION_MARKER = Condition.LOCK_SENTINEL;
 
+    private static final int FORMAT_VERSION = 2;
+
     private static final ArrivalCap NO_CAP = new ArrivalCap(0, 0);
 
     long token = NO_TOKEN;
@@ -42,7 +44,7 @@ public final class LockRecord {
     @Nullable
     ArrivalCap arrivalCap;
 
-    // The remaining fields end the encoding. A leader of an earlier release ignores them, and resets them to 0.
+    // The remaining fields end the encoding, and are 0 if absent.
 
     /** What the entries count for in the queue's size beyond {@link #queuedBytes}. See {@link RewriteCosts}. */
     long rewriteBytes;
@@ -59,7 +61,7 @@ public final class LockRecord {
     /** The timestamp of the last entry that was logged as failed. The writes behind it must exceed it. */
     long reservedTimestamp;
 
-    /** The reading of a clock at the other site by which the lock has expired. From cluster version 3. */
+    /** The reading of a clock at the other site by which the lock has expired. */
     RemoteClocks.@Nullable Reading remoteExpiry;
 
     /** Returns the committed record of {@code key}, or an empty one. */
@@ -72,16 +74,16 @@ public final class LockRecord {
         var reader = new ByteReader(value);
         var lockRecord = new LockRecord();
         lockRecord.token = reader.readLong();
-        int formatVersion = ClusterVersion.V1;
-        if (lockRecord.token == VERSION_MARKER) {
-            formatVersion = ClusterVersion.requireSupported("lock record", reader.readByte());
+        boolean hasQueueSummary = lockRecord.token == VERSION_MARKER;
+        if (hasQueueSummary) {
+            ClusterVersion.requireSupported("lock record", reader.readByte());
             lockRecord.token = reader.readLong();
         }
         lockRecord.expiryNanos = reader.readVarLong();
         lockRecord.headPosition = reader.readVarLong();
         lockRecord.tailPosition = reader.readVarLong();
         lockRecord.localWriteCount = reader.readVarLong();
-        if (formatVersion >= ClusterVersion.V2) {
+        if (hasQueueSummary) {
             lockRecord.queuedBytes = reader.readVarLong();
             lockRecord.deleteEndPosition = reader.readVarLong();
         } else {
@@ -103,12 +105,12 @@ public final class LockRecord {
         return lockRecord;
     }
 
-    byte[] encode(ClusterVersion clusterVersion) {
+    byte[] encode() {
         var writer = new ByteWriter();
-        boolean hasQueueSummary = getQueueLength() > 0 && clusterVersion.isActive(ClusterVersion.V2);
+        boolean hasQueueSummary = getQueueLength() > 0;
         if (hasQueueSummary) {
             writer.writeLong(VERSION_MARKER);
-            writer.writeByte(ClusterVersion.V2);
+            writer.writeByte(FORMAT_VERSION);
         }
         writer.writeLong(token);
         writer.writeVarLong(expiryNanos);

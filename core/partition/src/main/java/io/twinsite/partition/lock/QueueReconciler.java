@@ -68,7 +68,6 @@ public record QueueReconciler(AppliedState state) {
     }
 
     private void saveRecord(Key key, LockRecord lockRecord) {
-        state.getTable(Table.LOCKS)
-                .putRecord(key.getBytes(), lockRecord.encode(state.getContext().getClusterVersion()));
+        state.getTable(Table.LOCKS).putRecord(key.getBytes(), lockRecord.encode());
     }
 }

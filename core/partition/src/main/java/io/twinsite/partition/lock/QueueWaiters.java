@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.api.QueueListener;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.CommitListener;
@@ -103,11 +102,6 @@ final class QueueWaiters {
     /** Answers a write that the open entry applies. */
     void sendAfterCommit(ReplyAddress address, DeferredWrite.Local write, Response response) {
         state.addCommitListener(new PendingReply(this, address, write.replyAddress() != null, response));
-    }
-
-    /** Returns whether newly queued writes hold their reply address, so that another leader can answer them. */
-    boolean areAddressesStored() {
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
 
     void recordLockExpiry(long expiryNanos) {

@@ -1,13 +1,10 @@
 package io.twinsite.partition.lock;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
-import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.BodyTransformer;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.DrainBudget;
@@ -78,24 +75,11 @@ final class WriteQueue {
             DocumentMetadata current,
             BodyTransformer transformer,
             @Nullable Consumer<Response> callback) {
-        boolean needsVersion2 = request.update() instanceof Update.Transform
-                || (request.update() instanceof Update.Edit edit && edit.flags() != null);
-        boolean isWrapped =
-                needsVersion2 && !state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-        // A leader of an earlier release drops a wrapped write. A rollback can still elect one, so no 202 is sent.
-        if (isWrapped && (callback == null || !state.getContext().isSiteUpgraded())) {
-            return new Response.Failure(
-                    ErrorCode.OVERLOADED, "the document is locked, and queueing this write needs cluster_version=2");
-        }
         int chargedBytes = rewriteCosts.estimatePatchBytes(request, transformer);
         int rewriteBytes = rewriteCosts.estimateRewriteBytes(request, current, transformer);
         var address = state.getContext().getDeferredReplies().allocateAddress();
-        var write = new DeferredWrite.Local(
-                request,
-                arrivalTimestamp,
-                callback != null && waiters.areAddressesStored() ? address : null,
-                chargedBytes);
-        byte[] value = isWrapped ? DeferredWriteCodec.encodeWrappedValue(write) : DeferredWriteCodec.encodeValue(write);
+        var write = new DeferredWrite.Local(request, arrivalTimestamp, callback != null ? address : null, chargedBytes);
+        byte[] value = DeferredWriteCodec.encodeValue(write);
         var refusal = resourceLimits.checkDeferral(
                 lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes + rewriteBytes);
         if (refusal != null) {
@@ -213,9 +197,7 @@ final class WriteQueue {
      * first queued write sets it. A limited branch may follow a restore that has yet to be detected.
      */
     private void advanceBranchEnd(DeferredWrite write) {
-        if (state.getValue(HeaderField.DEFERRED_COUNT) == 0
-                && state.getValue(HeaderField.BRANCH_LIMIT) == 0
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+        if (state.getValue(HeaderField.DEFERRED_COUNT) == 0 && state.getValue(HeaderField.BRANCH_LIMIT) == 0) {
             long arrivalLimit =
                     write instanceof DeferredWrite.Local local ? local.arrivalTimestamp() - 1 : Long.MAX_VALUE;
             state.setValueLazily(

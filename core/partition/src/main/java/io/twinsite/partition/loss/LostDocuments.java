@@ -1,6 +1,5 @@
 package io.twinsite.partition.loss;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
@@ -17,10 +16,9 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The lost documents of one replica. From cluster version 2, reads pass them; any other damage still throws. */
+/** The lost documents of one replica. Reads pass them; any other damage still throws. */
 public final class LostDocuments {
     private final DocumentTable table;
-    private final ClusterVersion clusterVersion;
     private final Map<Long, Loss> lossByPosition = new HashMap<>();
 
     /** What the search for a copy has found. */
@@ -32,9 +30,8 @@ public final class LostDocuments {
         boolean hasPossibleCopy();
     }
 
-    public LostDocuments(DocumentTable table, ClusterVersion clusterVersion) {
+    public LostDocuments(DocumentTable table) {
         this.table = table;
-        this.clusterVersion = clusterVersion;
     }
 
     public void addLoss(long position, Loss loss) {
@@ -94,7 +91,7 @@ public final class LostDocuments {
 
     private Loss requireLoss(DamagedDocumentException damage) {
         Loss loss = lossByPosition.get(damage.getPosition());
-        if (loss == null || !clusterVersion.isActive(ClusterVersion.V2)) {
+        if (loss == null) {
             throw damage;
         }
         return loss;

@@ -1,6 +1,5 @@
 package io.twinsite.partition.proposal;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.HeaderField;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +70,7 @@ public final class FloorLimit {
     private void storeChanges() {
         boolean hasChanged = periodEndNanos != state.getValue(HeaderField.FLOOR_LIMIT_PERIOD_END)
                 || currentOffsetNanos != state.getValue(HeaderField.FLOOR_LIMIT_CURRENT_OFFSET);
-        if (hasChanged && context.getClusterVersion().isActive(ClusterVersion.V2)) {
+        if (hasChanged) {
             state.getClock().logReading();
             state.setValue(HeaderField.FLOOR_LIMIT_PERIOD_END, periodEndNanos);
             state.setValue(HeaderField.FLOOR_LIMIT_CURRENT_OFFSET, currentOffsetNanos);

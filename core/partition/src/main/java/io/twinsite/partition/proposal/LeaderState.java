@@ -365,8 +365,7 @@ public final class LeaderState {
         }
         openEntry = null;
         var writer = context.getScratchWriter(entry.sizeBytes);
-        EntryCodec.writeEntry(
-                context.getClusterVersion().getActiveVersion(), proposedHeader, header, entry.effects, writer);
+        EntryCodec.writeEntry(proposedHeader, header, entry.effects, writer);
         proposedHeader.copyFrom(header);
         proposedEntries.add(entry);
         entry.payload = writer.toByteArray();

@@ -1,6 +1,5 @@
 package io.twinsite.partition.recovery;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
@@ -30,7 +29,7 @@ public final class BranchRenewal {
 
     /** Call it within the entry of an import. */
     public void recordImport() {
-        if (!hasImportOnBranch && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (!hasImportOnBranch) {
             hasImportOnBranch = true;
             state.setValue(HeaderField.HAS_IMPORTS, true);
             renewIfDue();

@@ -1,6 +1,5 @@
 package io.twinsite.partition.recovery;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 
@@ -30,12 +29,10 @@ public final class ClockHistory {
     /** Must precede this side's documents in a merge. */
     void sendHistory() {
         sendReturnId(MergeControl.CLOCK_RETURN, HeaderField.CLOCK_RETURN_ID);
-        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-            MergeControl.appendStep(
-                    state,
-                    MergeControl.FLOOR_LIMIT,
-                    state.getClock().getFloorLimit().getNanos());
-        }
+        MergeControl.appendStep(
+                state,
+                MergeControl.FLOOR_LIMIT,
+                state.getClock().getFloorLimit().getNanos());
     }
 
     void sendEcho() {

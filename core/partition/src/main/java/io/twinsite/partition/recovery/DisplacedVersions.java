@@ -2,7 +2,6 @@ package io.twinsite.partition.recovery;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -44,7 +43,7 @@ public final class DisplacedVersions {
 
     /** Lists an arriving write if its site made it before it had applied this site's documents. */
     public void registerArrival(Mutation entry) {
-        if (merge.isPeerIncomplete() && entry.kind().isWrite() && isFormatActive()) {
+        if (merge.isPeerIncomplete() && entry.kind().isWrite()) {
             putRow(entry.key(), entry.version());
         }
     }
@@ -106,13 +105,11 @@ public final class DisplacedVersions {
 
     private void sendVersion(
             Key key, Version version, VersionVector vector, boolean isDeleted, @Nullable Content content) {
-        if (isFormatActive()) {
-            var liveKind = content == null ? Mutation.Kind.DISPLACED_LOST : Mutation.Kind.DISPLACED_DOCUMENT;
-            var kind = isDeleted ? Mutation.Kind.DISPLACED_TOMBSTONE : liveKind;
-            state.appendMutation(kind, key, version, vector, content == null ? Content.EMPTY : content);
-            state.chargeCopiedContent(content == null ? 0 : content.getSizeBytes());
-            putRow(key, version);
-        }
+        var liveKind = content == null ? Mutation.Kind.DISPLACED_LOST : Mutation.Kind.DISPLACED_DOCUMENT;
+        var kind = isDeleted ? Mutation.Kind.DISPLACED_TOMBSTONE : liveKind;
+        state.appendMutation(kind, key, version, vector, content == null ? Content.EMPTY : content);
+        state.chargeCopiedContent(content == null ? 0 : content.getSizeBytes());
+        putRow(key, version);
     }
 
     // A row of an earlier stream does not count: the peer has gone backward again since.
@@ -125,10 +122,6 @@ public final class DisplacedVersions {
         var value = new ByteWriter();
         value.writeLong(state.getValue(HeaderField.INBOUND_STREAM_ID));
         state.putRecord(Table.MERGE_VERSIONS, encodeRowKey(key, version), value.toByteArray());
-    }
-
-    private boolean isFormatActive() {
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
     }
 
     private static byte[] encodeRowKey(Key key, Version version) {

@@ -1,6 +1,5 @@
 package io.twinsite.partition.recovery;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Mutation;
@@ -140,9 +139,7 @@ public final class DocumentMerger {
 
     private void raiseReturnedTimestamp(Mutation entry, DocumentMetadata current) {
         var site = state.getContext().getSite();
-        if (entry.vector().getEntry(site) > current.vector().getEntry(site)
-                && !merge.isIntactSide()
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (entry.vector().getEntry(site) > current.vector().getEntry(site) && !merge.isIntactSide()) {
             state.raiseValue(HeaderField.RETURNED_TIMESTAMP, entry.vector().getEntry(site));
         }
     }

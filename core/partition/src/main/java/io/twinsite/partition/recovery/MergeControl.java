@@ -28,7 +28,7 @@ record MergeControl(int step, long senderStreamId, long receiverStreamId, long a
     /** The sender has applied all the receiver's documents, so its later writes are newer than them. */
     static final int APPLIED = 5;
 
-    /** Carries the sender's {@link HeaderField#CLOCK_RETURN_ID}. This step and the later ones need cluster version 2. */
+    /** Carries the sender's {@link HeaderField#CLOCK_RETURN_ID}. */
     static final int CLOCK_RETURN = 6;
 
     /** Carries the sender's {@link HeaderField#PEER_CLOCK_RETURN_ID}. */

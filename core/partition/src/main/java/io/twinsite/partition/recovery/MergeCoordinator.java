@@ -1,6 +1,5 @@
 package io.twinsite.partition.recovery;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -77,7 +76,7 @@ public final class MergeCoordinator {
 
     /** Takes a stream ID above {@code knownStreamId} and starts a merge. A partition that lost everything is rebuilt. */
     public void startRecovery(long knownStreamId) {
-        setVersion2Value(HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
+        state.setValue(HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
         // A partition with a branch has served, and must keep taking writes if the link fails during its merge.
         boolean isEmpty = FirstHandshake.isAwaited(state)
                 || (state.getValue(HeaderField.CHANGE_SEQUENCE) == 0
@@ -94,7 +93,7 @@ public final class MergeCoordinator {
         if (!merge.isMerging()) {
             if (!identity.isTargetVerified()) {
                 // The new stream ID would hide a loss that the handshake has yet to detect.
-                setVersion2Value(
+                state.setValue(
                         HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
             }
             requestMerge(StreamOffer.INITIAL_STREAM_ID, RecoveryState.REBUILDING, FirstHandshake.isAwaited(state));
@@ -188,7 +187,7 @@ public final class MergeCoordinator {
         long earlierTimestamp = merge.isMerging() && !merge.isIntactSide()
                 ? state.getValue(HeaderField.RETAINED_TIMESTAMP)
                 : Long.MAX_VALUE;
-        setVersion2Value(
+        state.setValue(
                 HeaderField.RETAINED_TIMESTAMP,
                 Math.min(earlierTimestamp, identity.computeRetainedTimestamp(knownStreamId)));
         retainPurgeFloor(recoveryState);
@@ -205,7 +204,7 @@ public final class MergeCoordinator {
 
     // A purge follows both sites' writes up to its tombstone, so the history up to a purge has seen them all.
     private void retainPurgeFloor(RecoveryState recoveryState) {
-        if (!merge.isIncomplete() && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (!merge.isIncomplete()) {
             // A side that is being rebuilt may lack documents for any reason.
             long floor = recoveryState == RecoveryState.REBUILDING ? 0 : state.getValue(HeaderField.PURGE_FLOOR);
             // A higher floor comes from a purge after the loss, or from a tombstone that is dated in the future.
@@ -221,10 +220,6 @@ public final class MergeCoordinator {
                 context.getWallNanos() + context.getSettings().clockSkewBound().toNanos();
         state.raiseValue(HeaderField.INBOUND_VERDICT_FLOOR, timestamp);
         state.raiseValue(HeaderField.LOCAL_VERDICT_FLOOR, timestamp);
-    }
-
-    private void setVersion2Value(HeaderField.Assignable field, long value) {
-        state.setValue(field, state.getContext().getClusterVersion().isActive(ClusterVersion.V2) ? value : 0);
     }
 
     private void resetSteps() {
@@ -350,8 +345,7 @@ public final class MergeCoordinator {
                 });
         if (!hasMore) {
             if (FirstHandshake.isAwaitingCopy(state)) {
-                // A node that started empty may have learned the cluster version only after the merge began.
-                setVersion2Value(
+                state.setValue(
                         HeaderField.HISTORY_LOSS_MILLIS, state.getContext().getWallMillis());
             }
             merge.setRecoveryState(RecoveryState.NONE);

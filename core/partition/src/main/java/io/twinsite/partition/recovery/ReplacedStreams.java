@@ -1,6 +1,5 @@
 package io.twinsite.partition.recovery;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
@@ -24,9 +23,7 @@ public final class ReplacedStreams {
     /** Stores the present inbound stream's checkpoint, unless it may have skipped mutations that this side lost. */
     public void recordFinalCheckpoint() {
         long checkpoint = state.getValue(HeaderField.CHECKPOINT);
-        if (checkpoint > 0
-                && !merge.isIncomplete()
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
+        if (checkpoint > 0 && !merge.isIncomplete()) {
             state.putRecord(
                     Table.REPLACED_STREAMS,
                     encodeLong(state.getValue(HeaderField.INBOUND_STREAM_ID)),

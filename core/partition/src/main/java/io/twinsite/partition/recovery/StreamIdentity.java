@@ -2,7 +2,6 @@ package io.twinsite.partition.recovery;
 
 import static io.twinsite.model.StreamOffer.getGeneration;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.api.StreamProgress;
@@ -10,7 +9,6 @@ import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Identifies the history of a partition's outbound stream.
@@ -31,14 +29,9 @@ public final class StreamIdentity {
     /** The first generation's lowest branch ID, which only {@link #logEmptyBranch} logs. */
     private static final long EMPTY_BRANCH_ID = 1L << Integer.SIZE;
 
-    private static final long VERSION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
     private final LeaderState state;
     private final boolean hasStartedConfirmed;
     private long branchId;
-
-    /** Replaces {@link HeaderField#BRANCH_END_TIMESTAMP} for this leadership if cluster version 1 cannot store it. */
-    private long unloggedBranchEndTimestamp;
 
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
@@ -49,19 +42,16 @@ public final class StreamIdentity {
             // The flag may come from an old disk, so this leadership's first entry clears it.
             state.setValue(HeaderField.IS_HISTORY_CONFIRMED, false);
         }
-        if (!hasStartedConfirmed || !state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            startFeedEpoch();
+        if (!hasStartedConfirmed) {
+            state.setValue(
+                    HeaderField.FEED_EPOCH_ID, state.getContext().getRandom().nextLong(1, FeedEpochs.ID_LIMIT));
         }
         if (state.getValue(HeaderField.BRANCH_LIMIT) == NO_LIMIT) {
             state.setValueLazily(HeaderField.BRANCH_LIMIT, state.getValue(HeaderField.LAST_SEQUENCE) + 1);
             // A queued write is applied with its arrival time, so with a queue the previous, lower value stays.
             if (state.getValue(HeaderField.DEFERRED_COUNT) == 0) {
                 long timestamp = state.getCommitted().getHeader().getValue(HeaderField.HYBRID_CLOCK);
-                if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-                    state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, timestamp);
-                } else {
-                    unloggedBranchEndTimestamp = timestamp;
-                }
+                state.setValueLazily(HeaderField.BRANCH_END_TIMESTAMP, timestamp);
             }
         }
     }
@@ -83,7 +73,7 @@ public final class StreamIdentity {
     public void logVerification() {
         if (isTargetVerified()) {
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
-        } else if (hasStartedConfirmed && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        } else if (hasStartedConfirmed) {
             state.setValue(HeaderField.IS_HISTORY_CONFIRMED, true);
         }
     }
@@ -97,8 +87,7 @@ public final class StreamIdentity {
         boolean needsReverseSequence =
                 getStreamId() == StreamOffer.INITIAL_STREAM_ID && FirstHandshake.isAwaited(state);
         long loggedBranchId = state.getValue(HeaderField.BRANCH_ID);
-        boolean hasPredecessor = loggedBranchId != branchId
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
+        boolean hasPredecessor = loggedBranchId != branchId;
         return new StreamOffer(
                 getStreamId(),
                 state.getValue(HeaderField.VERIFIED_STREAM_ID),
@@ -197,12 +186,6 @@ public final class StreamIdentity {
             // The forgotten stream may have started from an older copy than this one.
             return 0;
         }
-        // A return of the clock from the future lowers only the stored timestamp.
-        if (!isTargetVerified()
-                && unloggedBranchEndTimestamp != 0
-                && state.getValue(HeaderField.CLOCK_RETURN_ID) == 0) {
-            return unloggedBranchEndTimestamp;
-        }
         return state.getValue(isTargetVerified() ? HeaderField.HYBRID_CLOCK : HeaderField.BRANCH_END_TIMESTAMP);
     }
 
@@ -213,16 +196,6 @@ public final class StreamIdentity {
         state.setValue(HeaderField.OUTBOUND_STREAM_ID, hasStartedEmpty ? streamId | STARTED_EMPTY_FLAG : streamId);
         state.setValue(HeaderField.STREAM_START, getLoggedBranchEnd());
         state.setValue(HeaderField.RECOVERY_EPOCH, state.getLog().getRecoveryEpoch());
-    }
-
-    // An epoch at the activation distinguishes all later cursors from those of a restored copy that precedes it.
-    private void startFeedEpoch() {
-        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            state.setValue(
-                    HeaderField.FEED_EPOCH_ID, state.getContext().getRandom().nextLong(1, FeedEpochs.ID_LIMIT));
-        } else {
-            state.startTimer(VERSION_POLL_INTERVAL_NANOS, this::startFeedEpoch);
-        }
     }
 
     /** Returns the highest sequence that this history can have sent. */

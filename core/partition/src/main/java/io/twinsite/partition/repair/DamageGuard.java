@@ -1,7 +1,6 @@
 package io.twinsite.partition.repair;
 
 import io.twinsite.model.Attributes;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -220,9 +219,7 @@ public final class DamageGuard implements DamageCheck {
         var version = new Version(
                 Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
         putPlaceholder(key, version, version.timestamp());
-        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V2)) {
-            state.appendMutation(Mutation.Kind.VECTOR_EXCHANGE, key, version, VersionVector.EMPTY, Content.EMPTY);
-        }
+        state.appendMutation(Mutation.Kind.VECTOR_EXCHANGE, key, version, VersionVector.EMPTY, Content.EMPTY);
     }
 
     private void putPlaceholder(Key key, Version version, long cas) {

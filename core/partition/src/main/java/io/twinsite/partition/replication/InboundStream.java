@@ -1,6 +1,5 @@
 package io.twinsite.partition.replication;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -140,11 +139,6 @@ public final class InboundStream {
 
     public boolean isTransferringLeadership() {
         return state.getLog().isTransferringLeadership();
-    }
-
-    /** Returns whether every source can decode a refusal that names a full disk. */
-    public boolean canReportFullDisk() {
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
     }
 
     /** Returns the memory of the shard's uncommitted entries. */

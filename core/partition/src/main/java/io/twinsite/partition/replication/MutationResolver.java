@@ -1,6 +1,5 @@
 package io.twinsite.partition.replication;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
 import io.twinsite.model.ConflictRecord.Reason;
@@ -171,8 +170,7 @@ public final class MutationResolver {
             if (displacedVersions.isFromIncompletePeer(write)) {
                 handleReissuedVersion(write, current);
             }
-            boolean canEncodeReason = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-            recordLoser(write, current, canEncodeReason ? Reason.RECOVERY : Reason.OTHER_SITE);
+            recordLoser(write, current, Reason.RECOVERY);
         } else {
             state.getContext().countEvent(StoreCounter.DUPLICATES);
         }

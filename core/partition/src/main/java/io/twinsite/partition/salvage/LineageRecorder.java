@@ -1,11 +1,9 @@
 package io.twinsite.partition.salvage;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * recovery may later keep the uncommitted entries of the leader that it deposed.
  */
 public final class LineageRecorder {
-    private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final LeaderState state;
     private Lineage latestPage;
@@ -25,22 +22,20 @@ public final class LineageRecorder {
     public LineageRecorder(LeaderState state) {
         this.state = state;
         this.latestPage = Lineage.decode(state.getRecord(Table.REPLACED_STREAMS, LineagePages.LATEST_PAGE_KEY));
-        startLeadershipBranch();
+        startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
     }
 
     /** Also call it within the entry that lowers the hybrid clock to {@code startTimestamp}. */
     public void startBranch(long startTimestamp) {
-        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            var branch = new Lineage.Branch(
-                    state.getContext().getRandom().nextLong(),
-                    startTimestamp,
-                    state.getValue(HeaderField.CHECKPOINT),
-                    state.getValue(HeaderField.LAST_SEQUENCE),
-                    state.getValue(HeaderField.CONFLICTS_LOST),
-                    state.getContext().getWallNanos());
-            latestPage = LineagePages.appendBranch(state, latestPage, branch);
-            wholeLineage = null;
-        }
+        var branch = new Lineage.Branch(
+                state.getContext().getRandom().nextLong(),
+                startTimestamp,
+                state.getValue(HeaderField.CHECKPOINT),
+                state.getValue(HeaderField.LAST_SEQUENCE),
+                state.getValue(HeaderField.CONFLICTS_LOST),
+                state.getContext().getWallNanos());
+        latestPage = LineagePages.appendBranch(state, latestPage, branch);
+        wholeLineage = null;
     }
 
     /** Call it within the entry that adopts a new inbound stream, whose sequences may repeat those of the previous one. */
@@ -68,14 +63,5 @@ public final class LineageRecorder {
             wholeLineage = LineagePages.readLineage(key -> state.getRecord(Table.REPLACED_STREAMS, key));
         }
         return wholeLineage;
-    }
-
-    // Histories without a common branch prove nothing, because they may have diverged before cluster version 3.
-    private void startLeadershipBranch() {
-        if (state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
-            startBranch(state.getValue(HeaderField.HYBRID_CLOCK));
-        } else {
-            state.startTimer(ACTIVATION_POLL_NANOS, this::startLeadershipBranch);
-        }
     }
 }

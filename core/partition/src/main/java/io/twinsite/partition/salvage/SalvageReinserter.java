@@ -1,6 +1,5 @@
 package io.twinsite.partition.salvage;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Response;
@@ -66,8 +65,7 @@ public final class SalvageReinserter {
 
     /** Returns whether the partition holds everything that the other site can return to it. */
     public boolean isReady() {
-        return state.getContext().getClusterVersion().isActive(ClusterVersion.V3)
-                && identity.isTargetVerified()
+        return identity.isTargetVerified()
                 && !new MergeState(state).isMerging()
                 && areInheritedQueuesDrained.getAsBoolean();
     }

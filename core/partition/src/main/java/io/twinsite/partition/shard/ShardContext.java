@@ -1,7 +1,6 @@
 package io.twinsite.partition.shard;
 
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.NodeClock;
@@ -13,7 +12,6 @@ import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -37,7 +35,6 @@ public final class ShardContext {
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final DictionaryRegistry dictionaries;
-    private final ClusterVersion clusterVersion;
     private final BodyCompressor compressor;
     private final IntConsumer mutationListener;
     private final TimerQueue timers;
@@ -45,7 +42,6 @@ public final class ShardContext {
     private final DeferredReplies deferredReplies;
     private final Budget mergeScanBytes;
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
-    private BooleanSupplier siteUpgradeCheck = () -> false;
     private final Budget fragmentBytes;
     private final FollowerPriority followerPriority;
     private final Budget salvageSlots = new Budget(1);
@@ -67,7 +63,6 @@ public final class ShardContext {
             StoreSettings settings,
             ShardStorage storage,
             DictionaryRegistry dictionaries,
-            ClusterVersion clusterVersion,
             IntConsumer mutationListener) {
         this.site = site;
         this.clock = clock;
@@ -76,7 +71,6 @@ public final class ShardContext {
         this.settings = settings;
         this.storage = storage;
         this.dictionaries = dictionaries;
-        this.clusterVersion = clusterVersion;
         this.compressor = dictionaries.createCompressor();
         this.mutationListener = mutationListener;
         this.scheduler = new ShardScheduler(clock::getMonotonicNanos);
@@ -87,7 +81,7 @@ public final class ShardContext {
         this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
         this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
         this.followerPriority = new FollowerPriority(clock);
-        this.changeRings = ChangeRings.open(storage, settings.changeFeedBytes(), clusterVersion);
+        this.changeRings = ChangeRings.open(storage, settings.changeFeedBytes());
     }
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */
@@ -169,10 +163,6 @@ public final class ShardContext {
         return dictionaries;
     }
 
-    public ClusterVersion getClusterVersion() {
-        return clusterVersion;
-    }
-
     public BodyCompressor getCompressor() {
         return compressor;
     }
@@ -213,15 +203,6 @@ public final class ShardContext {
 
     public MergeSpace getMergeSpace(int partition) {
         return mergeSpaceFinder.apply(partition);
-    }
-
-    public void setSiteUpgradeCheck(BooleanSupplier siteUpgradeCheck) {
-        this.siteUpgradeCheck = siteUpgradeCheck;
-    }
-
-    /** Returns whether every node that can lead this site's partitions is known to run release 0.3.0 or later. */
-    public boolean isSiteUpgraded() {
-        return siteUpgradeCheck.getAsBoolean();
     }
 
     /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */

@@ -2,7 +2,6 @@ package io.twinsite.partition.state;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
@@ -56,7 +55,7 @@ public final class AppliedState {
         this.context = context;
         this.fragments = new AppliedFragments(context.getFragmentBytes());
         this.storage = context.getStorage().getPartition(partition);
-        this.lostDocuments = new LostDocuments(storage.getDocuments(), context.getClusterVersion());
+        this.lostDocuments = new LostDocuments(storage.getDocuments());
         this.changeFeed = new ChangeFeed(context.getChangeRings(), storage.getDocuments(), lostDocuments);
         this.bodyDecoder =
                 new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
@@ -180,19 +179,15 @@ public final class AppliedState {
         return conflictEpochs;
     }
 
-    // The stored header is the entry that would produce it from an empty partition, then the feed's removed sequence.
-    // Release 0.1.0 ignores that suffix and drops it, so a header that has one accounts for every removal.
+    // The stored header is the entry that would produce it from an empty partition, then the feed's removed sequence,
+    // epochs and ring reference.
     private byte[] encodeHeader() {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(
-                context.getClusterVersion().getActiveVersion(), new PartitionHeader(), header, List.of(), writer);
+        EntryCodec.writeEntry(new PartitionHeader(), header, List.of(), writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
-        if (header.getValue(HeaderField.FEED_EPOCH_ID) != 0
-                || context.getClusterVersion().isActive(ClusterVersion.V3)) {
-            changeEpochs.writeTo(writer);
-            conflictEpochs.writeTo(writer);
-            changeFeed.writeRingReference(writer);
-        }
+        changeEpochs.writeTo(writer);
+        conflictEpochs.writeTo(writer);
+        changeFeed.writeRingReference(writer);
         return writer.toByteArray();
     }
 

@@ -8,7 +8,6 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,15 +34,11 @@ public final class EntryCodec {
 
     /** Appends the entry that applies {@code effects} and changes {@code baseHeader} into {@code header}. */
     public static void writeEntry(
-            int formatVersion,
-            PartitionHeader baseHeader,
-            PartitionHeader header,
-            List<Effect> effects,
-            ByteWriter writer) {
-        writer.writeByte(formatVersion);
+            PartitionHeader baseHeader, PartitionHeader header, List<Effect> effects, ByteWriter writer) {
+        writer.writeByte(ClusterVersion.LATEST);
         header.writeDelta(baseHeader, writer);
         for (int index = 0; index < effects.size(); index++) {
-            writeEffect(formatVersion, effects.get(index), writer);
+            writeEffect(effects.get(index), writer);
         }
     }
 
@@ -140,7 +135,7 @@ public final class EntryCodec {
                 + document.metadata().localAttributes().getSizeBytes();
     }
 
-    private static void writeEffect(int formatVersion, Effect effect, ByteWriter writer) {
+    private static void writeEffect(Effect effect, ByteWriter writer) {
         switch (effect) {
             case Effect.LocalWrite write -> {
                 writer.writeByte(LOCAL_WRITE);
@@ -163,7 +158,11 @@ public final class EntryCodec {
                 loss.key().writeTo(writer);
                 loss.metadata().writeTo(writer);
             }
-            case Effect.RemoveDocument remove -> writeRemoval(formatVersion, remove, writer);
+            case Effect.RemoveDocument remove -> {
+                writer.writeByte(REMOVE_SEQUENCED_DOCUMENT);
+                remove.key().writeTo(writer);
+                writer.writeVarLong(remove.changeSequence());
+            }
             case Effect.AppendMutation append -> {
                 writer.writeByte(APPEND_MUTATION);
                 append.mutation().writeTo(writer);
@@ -173,22 +172,6 @@ public final class EntryCodec {
                 replace.mutation().writeTo(writer);
             }
             case Effect.SetRecord set -> writeRecord(set, writer);
-        }
-    }
-
-    private static void writeRemoval(int formatVersion, Effect.RemoveDocument remove, ByteWriter writer) {
-        boolean hasSequence = formatVersion >= ClusterVersion.V2;
-        if (!hasSequence) {
-            // A replica of release 0.1.0 stores this record and never reads it.
-            byte[] sequence = ByteBuffer.allocate(Long.BYTES)
-                    .putLong(remove.changeSequence())
-                    .array();
-            writeRecord(new Effect.SetRecord(REMOVED_SEQUENCE_TABLE_ID, new byte[0], sequence), writer);
-        }
-        writer.writeByte(hasSequence ? REMOVE_SEQUENCED_DOCUMENT : REMOVE_DOCUMENT);
-        remove.key().writeTo(writer);
-        if (hasSequence) {
-            writer.writeVarLong(remove.changeSequence());
         }
     }
 

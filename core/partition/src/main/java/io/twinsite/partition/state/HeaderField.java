@@ -149,25 +149,25 @@ public sealed interface HeaderField {
     /** During a merge after this side went backward, the part of {@link #PURGE_FLOOR} that precedes the loss, or 0. */
     Timestamp RETAINED_PURGE_FLOOR = new Timestamp(50);
 
-    /** The ID of the latest feed epoch, or 0 if there is none. From cluster version 3, like the previous field. */
+    /** The ID of the latest feed epoch, or 0 if there is none. */
     Identifier FEED_EPOCH_ID = new Identifier(51);
 
-    /** The highest loser among the conflict records from discarded replicas. From cluster version 3. */
+    /** The highest loser among the conflict records from discarded replicas. */
     Timestamp REINSERTED_TIMESTAMP = new Timestamp(52);
 
-    /** Whether the partition has had an import, so that its target stores every branch. From cluster version 3. */
+    /** Whether the partition has had an import, so that its target stores every branch. */
     Flag HAS_IMPORTS = new Flag(53);
 
-    /** The latest of this site's forgotten writes that the other site had received. From cluster version 3. */
+    /** The latest of this site's forgotten writes that the other site had received. */
     Timestamp RETURNED_TIMESTAMP = new Timestamp(54);
 
-    /** Whether the leader's history was confirmed when its leadership began. From cluster version 3. */
+    /** Whether the leader's history was confirmed when its leadership began. */
     Flag IS_HISTORY_CONFIRMED = new Flag(55);
 
-    /** The {@link #CHANGE_SEQUENCE} when a leadership last began on disks that may be old. From cluster version 3. */
+    /** The {@link #CHANGE_SEQUENCE} when a leadership last began on disks that may be old. */
     Sequence RESTART_CHANGE_SEQUENCE = new Sequence(56);
 
-    /** The {@link #HYBRID_CLOCK} at that time, which only later arrivals exceed, or 0. From cluster version 3. */
+    /** The {@link #HYBRID_CLOCK} at that time, which only later arrivals exceed, or 0. */
     Timestamp RESTART_TIMESTAMP = new Timestamp(57);
 
     int FIELD_COUNT = 58;

@@ -1,6 +1,5 @@
 package io.twinsite.partition.state;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
@@ -9,7 +8,6 @@ import io.twinsite.storage.ExpiredSnapshotException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StagedSnapshot;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +23,7 @@ public final class Snapshots {
     }
 
     public SnapshotExport exportSnapshot(Set<Key> lostKeys) {
-        boolean canSendLostKeys = state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-        boolean canSendChanges = state.getContext().getClusterVersion().isActive(ClusterVersion.V3);
-        var export = storage.openExport(
-                canSendLostKeys ? lostKeys : Set.of(),
-                canSendChanges ? state.getChangeFeed().exportChanges() : List.of());
+        var export = storage.openExport(lostKeys, state.getChangeFeed().exportChanges());
         return new SnapshotExport() {
             @Override
             public byte @Nullable [] readChunk(int targetBytes) {
@@ -59,9 +53,7 @@ public final class Snapshots {
         ShardStorage shard = state.getContext().getStorage();
         boolean hasState =
                 storage.getAppliedIndex() > 0 || shard.getDamagedPartitions().containsKey(state.getPartition());
-        boolean isStagingNeeded =
-                hasState && state.getContext().getClusterVersion().isActive(ClusterVersion.V2);
-        StagedSnapshot snapshot = isStagingNeeded ? shard.stageSnapshot(state.getPartition()) : null;
+        StagedSnapshot snapshot = hasState ? shard.stageSnapshot(state.getPartition()) : null;
         return snapshot == null ? createDirectImport() : createStagedImport(snapshot);
     }
 
@@ -133,8 +125,7 @@ public final class Snapshots {
     // The imported header refers to the exporter's change ring, so it must be encoded again before its flush.
     private void reloadImportedState() {
         state.reloadHeader();
-        if (storage.getAppliedIndex() > 0
-                && state.getContext().getClusterVersion().isActive(ClusterVersion.V3)) {
+        if (storage.getAppliedIndex() > 0) {
             storage.markApplied(storage.getAppliedIndex());
         }
     }

@@ -6,11 +6,11 @@ public enum Table {
     CONFLICTS(0),
     /** Detection time and conflict ID to the record's sequence and winner ID; no value before cluster version 2. */
     CONFLICTS_BY_TIME(1),
-    /** Conflict sequence to conflict ID, from cluster version 2. */
+    /** Conflict sequence to conflict ID. */
     CONFLICTS_BY_SEQUENCE(10),
-    /** The contents of conflict winners and their reference counts, from cluster version 2. */
+    /** The contents of conflict winners and their reference counts. */
     CONFLICT_WINNERS(11),
-    /** One record that lists the purged ranges of the conflict log; from cluster version 3, also its clock offsets. */
+    /** One record that lists the purged ranges of the conflict log, and its clock offsets. */
     PURGED_RANGES(2),
     /** Document key to the state of its lock and queue. */
     LOCKS(3),
@@ -22,7 +22,7 @@ public enum Table {
     DICTIONARIES(6),
     /** Key and version that a peer which went backward holds, to its stream ID. Empty outside a merge. */
     MERGE_VERSIONS(14),
-    /** ID of each replaced inbound stream to its final checkpoint; from cluster version 3, also the lineage and the inbound branches. */
+    /** ID of each replaced inbound stream to its final checkpoint, and the lineage and the inbound branches. */
     REPLACED_STREAMS(13),
     /** Inbound sequence to the elided write whose body the other site must keep. */
     MISSING_BODIES(8),

@@ -2,7 +2,6 @@ package io.twinsite.partition.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.WinnerContent;
@@ -59,11 +58,7 @@ class ConflictFeedTest {
 
     @Test
     void declaresRecordsFromBeforeClusterVersion2() {
-        var clusterVersion = new ClusterVersion(ClusterVersion.V1);
-        west = new TestSite(Site.WEST, TestSite.SETTINGS, clusterVersion);
-        addConflicts("a");
-
-        clusterVersion.activateVersion(ClusterVersion.V2);
+        ReleasedConflicts.storeVersion1Record(west, Key.of("a"));
         addConflicts("b");
 
         assertThat(readFeed()).containsExactly("UPGRADE", "b");

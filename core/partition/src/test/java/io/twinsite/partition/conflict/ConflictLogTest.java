@@ -2,7 +2,6 @@ package io.twinsite.partition.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -119,18 +118,18 @@ class ConflictLogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 3", "15, 3", "0, 2", "15, 2"})
-    void retentionCountsFromDetectionDespiteClockCorrection(int idleDays, int versionAtDetection) {
+    @CsvSource({"0, false", "15, false", "0, true", "15, true"})
+    void retentionCountsFromDetectionDespiteClockCorrection(int idleDays, boolean isFromVersion1) {
         var retention = RETENTION.plusDays(idleDays);
-        var clusterVersion = new ClusterVersion(versionAtDetection);
-        var site = new TestSite(Site.WEST, TestSite.SETTINGS.withRetentions(RETENTION, retention), clusterVersion);
+        var site = new TestSite(Site.WEST, TestSite.SETTINGS.withRetentions(RETENTION, retention));
         site.stepWallClocks(Duration.ofDays(-100));
-        if (versionAtDetection < ClusterVersion.V3) {
+        if (isFromVersion1) {
             // The floor limit samples the running time once a second.
             site.runFor(Duration.ofSeconds(2));
+            ReleasedConflicts.storeVersion1Record(site, Key.of("locked"));
+        } else {
+            recordLossToHolder(site);
         }
-        recordLossToHolder(site);
-        clusterVersion.activateVersion(ClusterVersion.V3);
         site.stepWallClocks(Duration.ofDays(100));
         site.failOver(0);
         for (int day = 0; day < idleDays; day++) {

@@ -3,7 +3,6 @@ package io.twinsite.partition.dictionary;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
@@ -157,19 +156,6 @@ class DictionaryCollectorTest {
         west.failOver(0);
 
         assertThat(west.getBody(KEY)).isEqualTo(BODY);
-    }
-
-    @Test
-    void removesNothingBeforeClusterVersion3() {
-        var site = new TestSite(Site.WEST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V2));
-        var source = new TestSite(Site.EAST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V2));
-        writeCompressedDocument(source);
-        source.deleteDocument(KEY);
-        TestStream.exchangeMutations(source, site);
-
-        site.runFor(COLLECTION_TIME);
-
-        assertThat(listRecords(site)).isNotEmpty();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static io.twinsite.partition.testing.Requests.createPut;
 import static io.twinsite.partition.testing.Requests.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -209,21 +208,6 @@ class BodyTransformTest {
         assertThat(conditional.version()).isEqualTo(blind.version());
         assertThat(east.getStatus().lastSequence()).isEqualTo(2);
         assertThat(List.of(blind.imported(), conditional.imported())).containsExactly(false, true);
-    }
-
-    @Test
-    void queuesTransformBeforeClusterVersion2() {
-        var site = new TestSite(Site.EAST, TestSite.SETTINGS, new ClusterVersion(ClusterVersion.V1));
-        site.getContext().setSiteUpgradeCheck(() -> true);
-        assertThat(getCounter(site.executeRequest(INCREMENT))).isEqualTo(10);
-
-        long token = site.lockDocument(KEY);
-        var reply = site.executeRequest(INCREMENT);
-        assertThat(site.getDocument(KEY).queuedWriteCount()).isOne();
-
-        site.executeRequest(new Request.Unlock(KEY, token));
-
-        assertThat(getCounter(reply)).isEqualTo(12);
     }
 
     private List<Reply> submitPatches(int patchCount) {

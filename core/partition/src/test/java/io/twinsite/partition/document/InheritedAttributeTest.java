@@ -2,7 +2,6 @@ package io.twinsite.partition.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.AttributeEdit;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class InheritedAttributeTest {
     private static final Key KEY = Key.of("pallet-7");
@@ -70,10 +67,9 @@ class InheritedAttributeTest {
         assertThat(east.getMetadata(KEY).localAttributes().toMap()).containsOnlyKeys("_import", "_import.run");
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, false", "2, true"})
-    void logsInheritanceOnlyFromClusterVersion2(int clusterVersion, boolean isExpected) {
-        var site = new TestSite(Site.EAST, TestSite.SETTINGS, new ClusterVersion(clusterVersion));
+    @Test
+    void logsInheritanceInsteadOfAttributes() {
+        var site = new TestSite(Site.EAST);
         site.putDocument(KEY, "first");
         site.executeRequest(Requests.createImport(KEY, null, Condition.EXISTS));
 
@@ -81,7 +77,7 @@ class InheritedAttributeTest {
 
         var write = (Effect.LocalWrite)
                 EntryCodec.readEffects(site.getLog().getLastEntry()).getFirst();
-        assertThat(write.document().metadata().inheritsAttributes()).isEqualTo(isExpected);
+        assertThat(write.document().metadata().inheritsAttributes()).isTrue();
     }
 
     /** The stream's metadata read returns the CAS of an uncommitted write too. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.Attributes;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
@@ -223,8 +222,7 @@ class ChangeFeedTest {
     }
 
     private static ChangeRings createRings() {
-        var clusterVersion = ClusterVersion.createLatest();
-        return new ChangeRings(new ChangeRing(4 << 10, clusterVersion), new ChangeRing(4 << 10, clusterVersion));
+        return new ChangeRings(new ChangeRing(4 << 10), new ChangeRing(4 << 10));
     }
 
     /** Returns a feed whose change with sequence n has the timestamp {@code baseTimestamp + n}. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
@@ -44,7 +43,6 @@ class ChangeRingFileTest {
     /** Six records with such keys fill a sector exactly, so sectors of different runs can be adjacent. */
     private static final int ALIGNED_KEY_BYTES = 56;
 
-    private static final ClusterVersion CLUSTER_VERSION = ClusterVersion.createLatest();
     private static final FeedId FEED_ID = new FeedId(StreamOffer.INITIAL_STREAM_ID, 0, new FeedEpochs());
 
     enum Fault {
@@ -164,7 +162,7 @@ class ChangeRingFileTest {
                     .mapToObj(shardIndex -> {
                         var shard = (BufferedShard) engine.getShard(shardIndex);
                         shard.setRingDisk(ringDisk);
-                        return ChangeRings.open(shard, RING_BYTES, CLUSTER_VERSION);
+                        return ChangeRings.open(shard, RING_BYTES);
                     })
                     .toList();
             feeds.clear();
@@ -251,7 +249,7 @@ class ChangeRingFileTest {
 
         private static ChangeFeed openFeed(ChangeRings rings, PartitionStorage storage) {
             var documents = storage.getDocuments();
-            var feed = new ChangeFeed(rings, documents, new LostDocuments(documents, CLUSTER_VERSION));
+            var feed = new ChangeFeed(rings, documents, new LostDocuments(documents));
             feed.resetSequences(storage.getAppliedIndex(), 0);
             feed.readRingReference(new ByteReader(storage.getHeader()));
             storage.setHeaderEncoder(() -> {

@@ -6,8 +6,6 @@ import static io.twinsite.partition.testing.Requests.createImport;
 import static io.twinsite.partition.testing.Requests.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.AttributeEdit;
@@ -15,7 +13,6 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.shard.DrainBudget;
 import io.twinsite.partition.state.Effect;
-import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.partition.state.Table;
@@ -268,14 +265,10 @@ class RewriteCostTest {
         }
         lockRecord.tailPosition = editCount;
         lockRecord.localWriteCount = editCount;
-        effects.add(new Effect.SetRecord(
-                Table.LOCKS.getId(), KEY.getBytes(), lockRecord.encode(new ClusterVersion(ClusterVersion.V2))));
+        effects.add(new Effect.SetRecord(Table.LOCKS.getId(), KEY.getBytes(), lockRecord.encode()));
         var header = new PartitionHeader();
         header.addValue(HeaderField.DEFERRED_COUNT, editCount);
-        var writer = new ByteWriter();
-        EntryCodec.writeEntry(ClusterVersion.V2, new PartitionHeader(), header, effects, writer);
-        east.getLog().propose(writer.toByteArray());
-        east.failOver(1);
+        east.commitAndFailOver(header, effects);
     }
 
     private static long countWritesWithinBudget(int sizeBytes) {

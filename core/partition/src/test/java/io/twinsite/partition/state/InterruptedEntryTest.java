@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -38,7 +37,7 @@ class InterruptedEntryTest {
         newHeader.resetCounter(HeaderField.DOCUMENT_COUNT);
         List<Effect> effects = List.of(new Effect.ReplaceMutation(mutation));
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(ClusterVersion.V2, expectedHeader, newHeader, effects, writer);
+        EntryCodec.writeEntry(expectedHeader, newHeader, effects, writer);
 
         assertThatThrownBy(() -> state.applyEntry(expectedIndex + 1, writer.toByteArray(), isLeader ? effects : null))
                 .isInstanceOf(DamagedPartitionException.class);
@@ -67,7 +66,6 @@ class InterruptedEntryTest {
         site.getKeyValueStore().damageValue(chunkKey);
         var writer = new ByteWriter();
         EntryCodec.writeEntry(
-                ClusterVersion.V2,
                 state.getHeader(),
                 state.getHeader(),
                 List.of(new Effect.AppendMutation(appended), new Effect.ReplaceMutation(stored)),

@@ -3,8 +3,6 @@ package io.twinsite.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
-import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.testing.TestSite;
 import java.util.HexFormat;
@@ -12,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,15 +44,6 @@ class ReleasedFormatTest {
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(CHANGE_SEQUENCE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1,010006090008000000000000000704016B", "2,02000D016B07"})
-    void encodesRemovalInFormatOfActiveVersion(int formatVersion, String expectedHex) {
-        byte[] entry =
-                encodeEntry(formatVersion, new PartitionHeader(), List.of(new Effect.RemoveDocument(Key.of("k"), 7)));
-
-        assertThat(entry).asHexString().isEqualTo(expectedHex);
-    }
-
     /** The first entry is of release 0.1.1, in which a record of table 9 precedes the removal. */
     @ParameterizedTest
     @ValueSource(strings = {"010006090008000000000000000704016B", "02000D016B07"})
@@ -75,14 +63,15 @@ class ReleasedFormatTest {
             case HeaderField.Assignable field -> header.setValue(field, 1);
         }
         var storage = site.getContext().getStorage().getPartition(0);
-        storage.setHeaderEncoder(() -> encodeEntry(ClusterVersion.V1, header, List.of()));
+        storage.setHeaderEncoder(() -> encodeVersion1Header(header));
         storage.markApplied(1);
         return new AppliedState(0, site.getContext());
     }
 
-    private static byte[] encodeEntry(int formatVersion, PartitionHeader header, List<Effect> effects) {
+    private static byte[] encodeVersion1Header(PartitionHeader header) {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(formatVersion, new PartitionHeader(), header, effects, writer);
+        writer.writeByte(1);
+        header.writeDelta(new PartitionHeader(), writer);
         return writer.toByteArray();
     }
 }

@@ -2,7 +2,7 @@ package io.twinsite.partition.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -20,6 +20,9 @@ import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.SiteTime;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.EntryCodec;
+import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
@@ -43,7 +46,6 @@ public final class TestSite {
     private final FakeLog log = new FakeLog();
     private Replica leader;
     private Replica follower;
-    private final ClusterVersion clusterVersion;
     private boolean isTimeConfirmed;
     private int processCount;
 
@@ -66,7 +68,6 @@ public final class TestSite {
                     settings,
                     engine.getShard(0),
                     new DictionaryRegistry(COMPRESSION, Runnable::run),
-                    clusterVersion,
                     unused -> {});
             context.setSiteTime(this);
             context.getDeferredReplies()
@@ -121,11 +122,6 @@ public final class TestSite {
     }
 
     public TestSite(Site site, StoreSettings settings) {
-        this(site, settings, ClusterVersion.createLatest());
-    }
-
-    public TestSite(Site site, StoreSettings settings, ClusterVersion clusterVersion) {
-        this.clusterVersion = clusterVersion;
         this.site = site;
         this.settings = settings;
         leader = new Replica(rebootClock(new FakeClock()), createEngine());
@@ -208,6 +204,14 @@ public final class TestSite {
         return executeRequest(new Request.Lock(key, LOCK_DURATION.toMillis()))
                 .getResponse(Response.LockGranted.class)
                 .token();
+    }
+
+    /** Commits an entry that no leader of this release would write, such as the rows of an earlier one. */
+    public void commitAndFailOver(PartitionHeader difference, List<Effect> effects) {
+        var writer = new ByteWriter();
+        EntryCodec.writeEntry(new PartitionHeader(), difference, effects, writer);
+        log.propose(writer.toByteArray());
+        failOver(1);
     }
 
     public List<ConflictRecord> listConflicts() {

@@ -35,7 +35,7 @@ public sealed interface Message {
     /** A part of an encoded message that is too large for one frame. */
     record Fragment(int partition, boolean last, boolean compressible, byte[] bytes) implements ToTarget {}
 
-    /** Names the branch on which the source continues, although it may send no mutation. From cluster version 3. */
+    /** Names the branch on which the source continues, although it may send no mutation. */
     record Branch(int partition, long branchId) implements ToTarget {}
 
     /** Answers a {@link Branch}. */
@@ -44,7 +44,7 @@ public sealed interface Message {
     /** Answers the {@link Open} with the same {@code nonce}. */
     record Opened(int partition, long nonce, StreamPosition position) implements ToSource {}
 
-    /** Refuses or ends a stream; the source must repeat the handshake. {@code isDiskFull} needs cluster version 3. */
+    /** Refuses or ends a stream; the source must repeat the handshake. */
     record Closed(int partition, boolean isDiskFull) implements ToSource {}
 
     /** Reports the committed checkpoint, and the sequence up to which the source may trim its log. */

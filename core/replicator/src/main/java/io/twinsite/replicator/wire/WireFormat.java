@@ -15,7 +15,7 @@ final class WireFormat {
     /** Bounds the allocation that a frame's declared length can cause. */
     static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
 
-    /** As {@link #OPEN}, followed by the offer's predecessor. From cluster version 3. */
+    /** As {@link #OPEN}, followed by the offer's predecessor. */
     static final int OPEN_WITH_PREDECESSOR = 0;
 
     static final int OPEN = 1;

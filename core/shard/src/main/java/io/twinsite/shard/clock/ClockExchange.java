@@ -2,7 +2,6 @@ package io.twinsite.shard.clock;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -25,25 +24,18 @@ public final class ClockExchange {
     private final LeaderAnnouncer announcer;
     private final NodeClock clock;
     private final PeerShards peerShards;
-    private final ClusterVersion clusterVersion;
     private List<NodeId> peers = List.of();
     private long wallOffsetNanos;
     private long sentRunningOffsetNanos;
     private long nextRepeatNanos;
 
     public ClockExchange(
-            NodeId self,
-            SiteClock siteClock,
-            LeaderAnnouncer announcer,
-            PeerShards peerShards,
-            NodeClock clock,
-            ClusterVersion clusterVersion) {
+            NodeId self, SiteClock siteClock, LeaderAnnouncer announcer, PeerShards peerShards, NodeClock clock) {
         this.self = self;
         this.siteClock = siteClock;
         this.announcer = announcer;
         this.clock = clock;
         this.peerShards = peerShards;
-        this.clusterVersion = clusterVersion;
         this.wallOffsetNanos = siteClock.getWallOffsetNanos();
         this.nextRepeatNanos = clock.getMonotonicNanos();
     }
@@ -58,7 +50,7 @@ public final class ClockExchange {
     }
 
     public void sendRunningTime(NodeId peer) {
-        if (peer.site() == self.site() && canSend()) {
+        if (peer.site() == self.site() && siteClock.isEstablished()) {
             var writer = new ByteWriter();
             writer.writeLong(siteClock.getNanos());
             peerShards.sendToNode(peer, FrameKind.RUNNING_TIME, writer.toByteArray());
@@ -74,15 +66,11 @@ public final class ClockExchange {
         }
         long nowNanos = clock.getMonotonicNanos();
         long runningOffsetNanos = siteClock.getNanos() - nowNanos;
-        if (canSend()
+        if (siteClock.isEstablished()
                 && (nowNanos - nextRepeatNanos >= 0 || !siteClock.isNear(runningOffsetNanos, sentRunningOffsetNanos))) {
             nextRepeatNanos = nowNanos + REPEAT_INTERVAL_NANOS;
             sentRunningOffsetNanos = runningOffsetNanos;
             peers.forEach(this::sendRunningTime);
         }
-    }
-
-    private boolean canSend() {
-        return siteClock.isEstablished() && clusterVersion.isActive(ClusterVersion.V2);
     }
 }

@@ -2,7 +2,6 @@ package io.twinsite.shard.clock;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.shard.RemoteClocks;
 import io.twinsite.partition.shard.RemoteClocks.Reading;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Samples the monotonic clocks of the other site's nodes, from cluster version 3.
+ * Samples the monotonic clocks of the other site's nodes.
  *
  * <p>A {@link FrameKind#MONOTONIC_TIME} request is its sender's reading. The response repeats that reading, which bounds
  * its age whatever the delays were, and adds the responder's.
@@ -24,21 +23,14 @@ public final class RemoteClockProber {
     private final NodeId self;
     private final NodeClock clock;
     private final PeerShards peerShards;
-    private final ClusterVersion clusterVersion;
     private final RemoteClocks remoteClocks;
     private List<NodeId> remoteNodes = List.of();
     private long nextProbeNanos;
 
-    public RemoteClockProber(
-            NodeId self,
-            NodeClock clock,
-            PeerShards peerShards,
-            ClusterVersion clusterVersion,
-            RemoteClocks remoteClocks) {
+    public RemoteClockProber(NodeId self, NodeClock clock, PeerShards peerShards, RemoteClocks remoteClocks) {
         this.self = self;
         this.clock = clock;
         this.peerShards = peerShards;
-        this.clusterVersion = clusterVersion;
         this.remoteClocks = remoteClocks;
         this.nextProbeNanos = clock.getMonotonicNanos();
     }
@@ -50,7 +42,7 @@ public final class RemoteClockProber {
 
     public void tick() {
         long nowNanos = clock.getMonotonicNanos();
-        if (nowNanos - nextProbeNanos >= 0 && clusterVersion.isActive(ClusterVersion.V3)) {
+        if (nowNanos - nextProbeNanos >= 0) {
             nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
             remoteNodes.forEach(this::sendRequest);
         }
@@ -58,7 +50,7 @@ public final class RemoteClockProber {
 
     /** Does nothing for a node of this site. */
     public void sendRequest(NodeId peer) {
-        if (peer.site() != self.site() && clusterVersion.isActive(ClusterVersion.V3)) {
+        if (peer.site() != self.site()) {
             sendReading(peer, new ByteWriter());
         }
     }

@@ -2,7 +2,6 @@ package io.twinsite.shard.handover;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ClusterVersion;
-import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.PeerShards;
@@ -26,7 +25,6 @@ public final class HandoverLeases {
     private final NodeId self;
     private final int leaseTicks;
     private final int renewalIntervalTicks;
-    private final ShardContext context;
     private final PeerShards peerShards;
     private final RetainedNodes retainedNodes;
     private final BooleanSupplier hasUnansweredRequests;
@@ -38,14 +36,12 @@ public final class HandoverLeases {
     public HandoverLeases(
             NodeId self,
             int tickIntervalMillis,
-            ShardContext context,
             PeerShards peerShards,
             RetainedNodes retainedNodes,
             BooleanSupplier hasUnansweredRequests) {
         this.self = self;
         this.leaseTicks = LEASE_MILLIS / tickIntervalMillis;
         this.renewalIntervalTicks = leaseTicks / RENEWALS_PER_LEASE;
-        this.context = context;
         this.peerShards = peerShards;
         this.retainedNodes = retainedNodes;
         this.hasUnansweredRequests = hasUnansweredRequests;
@@ -100,13 +96,13 @@ public final class HandoverLeases {
     }
 
     private void requestLease(NodeId member) {
-        if (member.site() != self.site() || !context.getClusterVersion().isActive(ClusterVersion.V2)) {
+        if (member.site() != self.site()) {
             return;
         }
         if (member.equals(self)) {
             grantLease(self.number());
         } else {
-            peerShards.sendToNode(member, FrameKind.HANDOVER_LEASE, new byte[] {ClusterVersion.V2});
+            peerShards.sendToNode(member, FrameKind.HANDOVER_LEASE, new byte[] {ClusterVersion.LATEST});
         }
     }
 

@@ -41,7 +41,7 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
 
     byte[] encode() {
         var writer = new ByteWriter();
-        writer.writeByte(ClusterVersion.V2);
+        writer.writeByte(ClusterVersion.LATEST);
         writer.writeLong(id);
         writer.writeVarLong(partition);
         writer.writeVarLong(replies.size());
@@ -49,7 +49,7 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
             writer.writeLong(reply.waiterId());
             writeResponse(reply.response(), writer);
         }
-        // The indexes of the imports follow the replies, where an earlier release ignores them.
+        // The indexes of the imports follow the replies.
         for (int index = 0; index < replies.size(); index++) {
             if (isImported(replies.get(index).response())) {
                 writer.writeVarLong(index);

@@ -1,6 +1,5 @@
 package io.twinsite.shard.health;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
@@ -27,7 +26,6 @@ public final class HealthMonitor {
     private final NodeId self;
     private final NodeHealth health;
     private final NodeClock clock;
-    private final ClusterVersion clusterVersion;
     private final PeerProber prober;
     private final MovingMedian syncLatency = new MovingMedian();
     private final MovingMedian timerDelay = new MovingMedian();
@@ -37,16 +35,10 @@ public final class HealthMonitor {
     private long lastCheckNanos;
     private boolean hasChecked;
 
-    public HealthMonitor(
-            NodeId self,
-            NodeHealth health,
-            NodeClock clock,
-            BiConsumer<NodeId, byte[]> transport,
-            ClusterVersion clusterVersion) {
+    public HealthMonitor(NodeId self, NodeHealth health, NodeClock clock, BiConsumer<NodeId, byte[]> transport) {
         this.self = self;
         this.health = health;
         this.clock = clock;
-        this.clusterVersion = clusterVersion;
         this.prober = new PeerProber(self, clock, transport);
         for (HealthReason reason : HealthReason.values()) {
             filters.put(reason, Hysteresis.forReason(reason));
@@ -75,9 +67,7 @@ public final class HealthMonitor {
         lastCheckNanos = nowNanos;
         hasChecked = true;
         Latencies latencies = measureLatencies(nowNanos, elapsedNanos);
-        if (clusterVersion.isActive(ClusterVersion.V2)) {
-            prober.sendProbes(latencies);
-        }
+        prober.sendProbes(latencies);
         var rules = new HealthRules(
                 self, latencies, prober.listUnreachableNodes(), prober.listRecentReplies(), prober.listConfirmations());
         filters.forEach((reason, filter) -> {

@@ -1,6 +1,5 @@
 package io.twinsite.shard.peer;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 
 /** Selects the receiver of a node-to-node frame. The codes are part of the wire format. */
@@ -36,14 +35,6 @@ public enum FrameKind {
             }
         }
         throw new MalformedDataException("unknown frame kind: code=" + code);
-    }
-
-    /** Returns the cluster version that introduced this kind. */
-    public int getFirstVersion() {
-        if (code >= PROGRESS_REQUEST.code) {
-            return ClusterVersion.V3;
-        }
-        return code <= RPC_RESPONSE.code ? ClusterVersion.V1 : ClusterVersion.V2;
     }
 
     public int getCode() {

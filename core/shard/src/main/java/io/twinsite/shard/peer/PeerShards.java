@@ -1,9 +1,7 @@
 package io.twinsite.shard.peer;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ShardId;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -30,24 +28,6 @@ public final class PeerShards {
     /** Sends {@code frame} to the owner of {@code partition}. If {@code target} has just restarted, it may reach another shard. */
     public void sendToPartition(NodeId target, int partition, FrameKind kind, byte[] frame) {
         transport.sendFrame(target, getShardIndex(target, partition), kind, frame, frame.length);
-    }
-
-    /** Returns false for a connected node of a release before 0.2.0, which ignores requests for copies and snapshots. */
-    public boolean answersRepairRequests(NodeId node, int partition) {
-        return transport.getPeerVersion(node, getShardIndex(node, partition)) >= ClusterVersion.V2;
-    }
-
-    /**
-     * Returns whether all {@code members} at the site of {@code self} are connected, and no connected member runs a release
-     * before 0.3.0. Such a member at the other site allows a rollback, and cannot show a loser's request.
-     */
-    public boolean isSiteUpgraded(NodeId self, List<NodeId> members) {
-        return members.stream().filter(member -> !member.equals(self)).allMatch(member -> {
-            int shardIndex = getShardIndex(member, localShard.index());
-            return transport.isPeerConnected(member, shardIndex)
-                    ? transport.getPeerVersion(member, shardIndex) >= ClusterVersion.V3
-                    : member.site() != self.site();
-        });
     }
 
     public ShardId getLocalShard() {

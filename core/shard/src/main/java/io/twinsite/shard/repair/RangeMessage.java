@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request for a lost key range, or its reply, in cluster version 2. The type codes are part of the wire format.
+ * A request for a lost key range, or its reply. The type codes are part of the wire format.
  *
  * @param historyId with {@code recoveryEpoch}, identifies the log from which the sender's state follows
  * @param copy null in a request, and in the reply of a replica that cannot answer yet

@@ -64,9 +64,6 @@ public final class RecordRepairer {
     /** The searches within a round, and the urgent ones between two rounds. */
     private final Set<CopySearch> runningSearches = new LinkedHashSet<>();
 
-    /** The exhausted searches that could not ask a replica, because its release supplies no copies. */
-    private final Set<CopySearch> searchesAwaitingRebuild = new LinkedHashSet<>();
-
     private final TreeSet<CopySearch> pausedSearches =
             new TreeSet<>(Comparator.<CopySearch>comparingLong(search -> search.dueNanos)
                     .thenComparingInt(search -> search.partition)
@@ -106,11 +103,6 @@ public final class RecordRepairer {
                 lossChecks.startCheck(partition, key, listSources(partition), onConfirmed, onRefused);
             }
         });
-    }
-
-    /** Returns whether a damaged record needs a snapshot from a node of an earlier release, which must lead for that. */
-    public boolean isAwaitingRebuild() {
-        return !searchesAwaitingRebuild.isEmpty();
     }
 
     public RepairStatus getStatus() {
@@ -322,7 +314,6 @@ public final class RecordRepairer {
             searches.remove(new RecordId(search.partition, search.position));
             runningSearches.remove(search);
             pausedSearches.remove(search);
-            searchesAwaitingRebuild.remove(search);
             transfers.removeSearch(search);
             repairedRecordCount += search.repair.hasStoredCopy() ? 1 : 0;
         }
@@ -347,7 +338,6 @@ public final class RecordRepairer {
             sendMessage(source, new RepairMessage(search.partition, search.position, request));
             return;
         }
-        searchesAwaitingRebuild.remove(search);
         if (search.getSilentNodes().stream().anyMatch(node -> transfers.hasTransfer(node, nowNanos))) {
             search.postponeLoss();
         }
@@ -356,28 +346,9 @@ public final class RecordRepairer {
             runningSearches.remove(search);
             pausedSearches.add(search);
         }
-        if (isExhausted && !tryRequestRebuild(search)) {
+        if (isExhausted) {
             reportLoss(search, nowNanos);
         }
-    }
-
-    /** Returns false unless a replica that is reachable, and probably intact, could not be asked for its copy. */
-    private boolean tryRequestRebuild(CopySearch search) {
-        GroupStatus group = getGroupStatus(search.partition);
-        List<Integer> unaskedMembers = group.membership().getMembers().stream()
-                .filter(member -> !peerShards.answersRepairRequests(new NodeId(self.site(), member), search.partition))
-                .toList();
-        if (unaskedMembers.isEmpty()) {
-            return false;
-        }
-        searchesAwaitingRebuild.add(search);
-        if (unaskedMembers.contains(group.leaderId()) && raft.hasStableState(search.partition)) {
-            raft.reportDamage(
-                    search.partition,
-                    "a document record is damaged, and the leader's release supplies no copies: position="
-                            + search.position);
-        }
-        return true;
     }
 
     private void reportLoss(CopySearch search, long nowNanos) {

@@ -11,7 +11,7 @@ import io.twinsite.partition.repair.MetadataCopy;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A frame of the record repair, in cluster version 2. The type codes are part of the wire format. */
+/** A frame of the record repair. The type codes are part of the wire format. */
 record RepairMessage(int partition, long position, Payload payload) {
     private static final int METADATA_REQUEST = 1;
     private static final int METADATA_REPLY = 2;

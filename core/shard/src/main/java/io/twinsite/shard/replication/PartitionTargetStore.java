@@ -77,7 +77,7 @@ public final class PartitionTargetStore implements TargetStore {
 
     @Override
     public boolean hasRefusedForDiskSpace() {
-        return admission.hasRefusedMutations() && stream.canReportFullDisk();
+        return admission.hasRefusedMutations();
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.twinsite.shard.replication;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
@@ -29,7 +28,6 @@ public final class ProgressExchange {
     private final @Nullable Partition[] partitions;
     private final NodeClock clock;
     private final PeerShards peerShards;
-    private final ClusterVersion clusterVersion;
 
     /** The requested partitions whose unapplied entries are still being read, for the next report. */
     private final BitSet previewedPartitions = new BitSet();
@@ -40,17 +38,11 @@ public final class ProgressExchange {
     /** Ends the reading once the requests stop, because a damaged entry never becomes readable. */
     private long previewDeadlineNanos;
 
-    public ProgressExchange(
-            Site localSite,
-            @Nullable Partition[] partitions,
-            NodeClock clock,
-            PeerShards peerShards,
-            ClusterVersion clusterVersion) {
+    public ProgressExchange(Site localSite, @Nullable Partition[] partitions, NodeClock clock, PeerShards peerShards) {
         this.localSite = localSite;
         this.partitions = partitions;
         this.clock = clock;
         this.peerShards = peerShards;
-        this.clusterVersion = clusterVersion;
         this.nextRequestNanos = clock.getMonotonicNanos();
     }
 
@@ -109,7 +101,7 @@ public final class ProgressExchange {
                 request.writeVarLong(index);
             }
         }
-        if (request.getSize() > 0 && clusterVersion.isActive(ClusterVersion.V3)) {
+        if (request.getSize() > 0) {
             byte[] frame = request.toByteArray();
             remoteNodes.forEach(node -> peerShards.sendToNode(node, FrameKind.PROGRESS_REQUEST, frame));
         }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * A shard's wall time, and the term of every partition that it leads.
  *
  * @param epochs {@link MapEpochs#FIRST} is not encoded, which gives the format of releases 0.1.0 and 0.1.1
- * @param acceptsClients whether the node is neither stopping nor being removed; false before cluster version 3
+ * @param acceptsClients whether the node is neither stopping nor being removed
  */
 public record Announcement(
         long wallMillis, SortedMap<Integer, Long> termsByPartition, MapEpochs epochs, boolean acceptsClients) {

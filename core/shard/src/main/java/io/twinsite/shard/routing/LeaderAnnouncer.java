@@ -1,6 +1,5 @@
 package io.twinsite.shard.routing;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -33,7 +32,6 @@ public final class LeaderAnnouncer {
     private final NodeClock clock;
     private final PeerShards peerShards;
     private final LeaderDirectory directory;
-    private final ClusterVersion clusterVersion;
     private final Set<NodeId> contactedLocalNodes = new HashSet<>();
     private final SortedMap<Integer, Long> termsByLedPartition = new TreeMap<>();
 
@@ -52,17 +50,11 @@ public final class LeaderAnnouncer {
     /** The time for which this shard has run, by which the claims to its partitions age. */
     private long runningNanos;
 
-    public LeaderAnnouncer(
-            NodeId self,
-            NodeClock clock,
-            PeerShards peerShards,
-            LeaderDirectory directory,
-            ClusterVersion clusterVersion) {
+    public LeaderAnnouncer(NodeId self, NodeClock clock, PeerShards peerShards, LeaderDirectory directory) {
         this.self = self;
         this.clock = clock;
         this.peerShards = peerShards;
         this.directory = directory;
-        this.clusterVersion = clusterVersion;
         this.availabilityDetector =
                 peerShards.getLocalShard().index() == 0 ? new AvailabilityDetector(directory) : null;
         this.nextRenewalNanos = clock.getMonotonicNanos();
@@ -113,18 +105,14 @@ public final class LeaderAnnouncer {
     }
 
     public void sendAnnouncement(NodeId peer) {
-        peerShards.sendToNode(
-                peer, FrameKind.ANNOUNCEMENT, createAnnouncement(peer).encode());
+        peerShards.sendToNode(peer, FrameKind.ANNOUNCEMENT, createAnnouncement().encode());
     }
 
     public void tick() {
-        if (clusterVersion.isActive(ClusterVersion.V2) && !directory.areEpochsEnabled()) {
-            directory.enableEpochs();
-        }
         if (acceptsClients != directory.acceptsClients()) {
             acceptsClients = !acceptsClients;
             isBroadcastDue = true;
-            receiveAnnouncement(self, createAnnouncement(self));
+            receiveAnnouncement(self, createAnnouncement());
         }
         if (availabilityDetector != null) {
             availabilityDetector.tick(siteNodes, !termsByLedPartition.isEmpty(), runningNanos);
@@ -144,7 +132,7 @@ public final class LeaderAnnouncer {
         if (nowNanos - nextRenewalNanos >= 0) {
             nextRenewalNanos = nowNanos + REPEAT_INTERVAL_NANOS;
             // Otherwise this node's own claims would expire, and a deposed leader that resumes could replace them.
-            receiveAnnouncement(self, createAnnouncement(self));
+            receiveAnnouncement(self, createAnnouncement());
         }
         nextRepeatNanos = Math.max(nextRepeatNanos, nowNanos - REPEAT_INTERVAL_NANOS);
         while (!peers.isEmpty() && nextRepeatNanos <= nowNanos) {
@@ -158,13 +146,7 @@ public final class LeaderAnnouncer {
         return 2L * contactedLocalNodes.size() >= siteNodes.size() - 1;
     }
 
-    private Announcement createAnnouncement(NodeId receiver) {
-        boolean canReadEpochs = clusterVersion.isActive(ClusterVersion.V2)
-                || (receiver.site() == self.site() && directory.areEpochsEnabled());
-        return new Announcement(
-                clock.getWallMillis(),
-                termsByLedPartition,
-                canReadEpochs ? directory.getEpochs() : MapEpochs.FIRST,
-                acceptsClients && clusterVersion.isActive(ClusterVersion.V3));
+    private Announcement createAnnouncement() {
+        return new Announcement(clock.getWallMillis(), termsByLedPartition, directory.getEpochs(), acceptsClients);
     }
 }

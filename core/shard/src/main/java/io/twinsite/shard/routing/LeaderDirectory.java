@@ -45,7 +45,6 @@ public final class LeaderDirectory {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final RetainedNodes retainedNodes = new RetainedNodes(() -> listeners.forEach(Runnable::run));
     private final RevisionTracker revisions;
-    private volatile boolean areEpochsEnabled;
     private final AtomicInteger unknownLeaderCount;
     private volatile Set<Integer> availableNodes = Set.of();
     private volatile boolean acceptsClients = true;
@@ -75,7 +74,7 @@ public final class LeaderDirectory {
 
     /**
      * Returns the revision that clients see for the leaders of {@code revision}. It also rises when the last retained
-     * node leaves the map. The first epoch has no such step, because earlier releases share its counter.
+     * node leaves the map, except in the first epoch, which only lasts until the site's leaders are known.
      */
     public MapRevision toClientRevision(MapRevision revision) {
         return revision.epoch() == MapRevision.FIRST_EPOCH
@@ -113,18 +112,6 @@ public final class LeaderDirectory {
     /** Adopts the epochs that an earlier process of this node stored. */
     public void restoreEpochs(MapEpochs storedEpochs) {
         changeRevision(() -> revisions.mergeEpochs(storedEpochs));
-    }
-
-    /**
-     * Lets this site leave the first epoch. No node of the site may run an earlier release again, because clients would
-     * ignore its maps.
-     */
-    public void enableEpochs() {
-        areEpochsEnabled = true;
-    }
-
-    public boolean areEpochsEnabled() {
-        return areEpochsEnabled || getRevision().epoch() > MapRevision.FIRST_EPOCH;
     }
 
     public synchronized LeaderMap getLeaderMap() {
@@ -179,7 +166,7 @@ public final class LeaderDirectory {
 
     /** Returns whether an epoch was due, in which case the caller must announce the new one. */
     boolean startEpochIfDue(NodeClock clock) {
-        if (!revisions.isEpochDue() || !areEpochsEnabled()) {
+        if (!revisions.isEpochDue()) {
             return false;
         }
         changeRevision(() -> revisions.startEpoch(TimeUnit.NANOSECONDS.toMicros(clock.getWallNanos())));

@@ -78,16 +78,16 @@ public final class SiteSpace {
         updateSummary();
     }
 
-    public void sendReportIfDue(boolean isVersion3Active, Supplier<BitSet> recoveringPartitionFinder) {
+    public void sendReportIfDue(Supplier<BitSet> recoveringPartitionFinder) {
         long nowNanos = clock.getMonotonicNanos();
         if (nowNanos - nextReportNanos >= 0) {
-            BitSet recovering = hasFullNode && isVersion3Active ? recoveringPartitionFinder.get() : new BitSet();
+            BitSet recovering = hasFullNode ? recoveringPartitionFinder.get() : new BitSet();
             nextReportNanos =
                     nowNanos + (recovering.isEmpty() ? REPORT_INTERVAL_NANOS : RECOVERY_REPORT_INTERVAL_NANOS);
             reportedHeadroomBytes = localReport.headroomBytes();
             byte[] frame = new SpaceReport(
                             localReport.level(), localReport.bytesPerReplica(), localReport.headroomBytes(), recovering)
-                    .encode(isVersion3Active);
+                    .encode();
             peers.forEach(peer -> peerShards.sendToNode(peer, FrameKind.SPACE_REPORT, frame));
         }
     }

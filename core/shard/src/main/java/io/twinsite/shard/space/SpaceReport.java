@@ -10,8 +10,8 @@ import java.util.List;
  * The state of a node's disk, which each shard sends to its site's other nodes.
  *
  * @param bytesPerReplica the size of the node's engine, divided by the number of its replicas
- * @param headroomBytes see {@link DiskMonitor#getHeadroomBytes}. {@link #UNKNOWN_HEADROOM} before cluster version 3
- * @param recoveringPartitions the sending shard's replicas that do not count toward a quorum yet. Empty unless the site has a full node and cluster version 3
+ * @param headroomBytes see {@link DiskMonitor#getHeadroomBytes}, or {@link #UNKNOWN_HEADROOM} before the first measurement
+ * @param recoveringPartitions the sending shard's replicas that do not count toward a quorum yet. Empty unless the site has a full node
  */
 public record SpaceReport(SpaceLevel level, long bytesPerReplica, long headroomBytes, BitSet recoveringPartitions) {
     static final long UNKNOWN_HEADROOM = Long.MAX_VALUE;
@@ -29,20 +29,16 @@ public record SpaceReport(SpaceLevel level, long bytesPerReplica, long headroomB
         }
         SpaceLevel level = LEVELS.get(levelCode);
         long bytesPerReplica = reader.readVarLong();
-        return reader.hasRemaining()
-                ? new SpaceReport(level, bytesPerReplica, reader.readVarLong(), BitSet.valueOf(reader.readBytes()))
-                : new SpaceReport(level, bytesPerReplica, UNKNOWN_HEADROOM, new BitSet());
+        return new SpaceReport(level, bytesPerReplica, reader.readVarLong(), BitSet.valueOf(reader.readBytes()));
     }
 
-    public byte[] encode(boolean isVersion3Active) {
+    public byte[] encode() {
         var writer = new ByteWriter();
         writer.writeByte(FORMAT_VERSION);
         writer.writeByte(LEVELS.indexOf(level));
         writer.writeVarLong(bytesPerReplica);
-        if (isVersion3Active) {
-            writer.writeVarLong(headroomBytes);
-            writer.writeBytes(recoveringPartitions.toByteArray());
-        }
+        writer.writeVarLong(headroomBytes);
+        writer.writeBytes(recoveringPartitions.toByteArray());
         return writer.toByteArray();
     }
 }

@@ -3,7 +3,6 @@ package io.twinsite.shard.health;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
@@ -125,14 +124,7 @@ class HealthMonitorTest implements NodeClock {
 
     private void startMonitor(NodeId node) {
         var health = new NodeHealth();
-        monitors.put(
-                node,
-                new HealthMonitor(
-                        node,
-                        health,
-                        this,
-                        (target, frame) -> sendFrame(node, target, frame),
-                        ClusterVersion.createLatest()));
+        monitors.put(node, new HealthMonitor(node, health, this, (target, frame) -> sendFrame(node, target, frame)));
         eventLoop.scheduleWithin(HealthMonitor.CHECK_INTERVAL, () -> checkRepeatedly(node, health));
     }
 

@@ -2,7 +2,6 @@ package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -72,9 +71,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
 
     /** Makes this site ignore requests for the reverse sequence from its next leadership on, as release 0.1.1 does. */
     boolean isEarlierRelease;
-
-    /** The cluster version with which the next leadership starts. */
-    int initialClusterVersion = ClusterVersion.LATEST;
 
     private final PartitionPair pair;
     private final Site site;
@@ -295,10 +291,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         restoreBackup(createEmptyBackup());
     }
 
-    void activateLatestVersion() {
-        context.getClusterVersion().activateVersion(ClusterVersion.LATEST);
-    }
-
     void serveEmpty() {
         partition.getOutboundStream().serveEmpty(() -> {});
     }
@@ -335,7 +327,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 pair.storeSettings,
                 engine.getShard(0),
                 new DictionaryRegistry(COMPRESSION, Runnable::run),
-                new ClusterVersion(isEarlierRelease ? ClusterVersion.V1 : initialClusterVersion),
                 _ -> recordCommittedWrites());
         context.setSiteTime(this);
         replicator = new Replicator(

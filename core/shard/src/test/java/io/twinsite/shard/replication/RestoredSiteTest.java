@@ -2,14 +2,12 @@ package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.replication.PartitionHost.Backup;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,28 +42,8 @@ class RestoredSiteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {ClusterVersion.V1, ClusterVersion.V2})
-    void recordsOnlyTheForgottenVersionIfBackupIsFromEarlierClusterVersion(int clusterVersion) {
-        overwriteAfterRestore(clusterVersion);
-        restored.activateLatestVersion();
-        pair.waitUntilConverged();
-
-        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
-    }
-
-    @Test
-    @ExpectedFailure(messagePattern = "RECOVERY old")
-    void recordsOnlyTheForgottenVersionAfterFailoverAtClusterVersion1() {
-        overwriteAfterRestore(ClusterVersion.V1);
-        restored.failOver();
-        restored.activateLatestVersion();
-        pair.waitUntilConverged();
-
-        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
-    }
-
-    private void overwriteAfterRestore(int backupClusterVersion) {
-        restored.initialClusterVersion = backupClusterVersion;
+    @ValueSource(booleans = {false, true})
+    void recordsOnlyTheForgottenVersionAmongOverwrittenOnes(boolean failsOver) {
         restored.wipeDisks();
         pair.waitUntilConverged();
         restored.writeDocument("retained", "old");
@@ -73,6 +51,13 @@ class RestoredSiteTest {
         restored.writeDocument("retained", "new");
         restored.writeDocument("pallet", "new");
         pair.advanceTime(Duration.ofSeconds(1));
+
+        if (failsOver) {
+            restored.failOver();
+        }
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
     }
 
     @ParameterizedTest

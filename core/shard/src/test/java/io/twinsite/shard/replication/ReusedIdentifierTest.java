@@ -2,7 +2,6 @@ package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
@@ -378,17 +377,14 @@ class ReusedIdentifierTest {
                 .containsExactly(false, false, true, false);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void expiresChangeCursorBeyondBackupFromClusterVersion2(boolean isActivatedAgain) {
-        restored.initialClusterVersion = ClusterVersion.V2;
+    @Test
+    void expiresChangeCursorBeyondBackupFromFirstLeadership() {
         restored.wipeDisks();
         pair.waitUntilConverged();
         restored.writeDocument("pallet", "initial");
         pair.waitUntilConverged();
         ChangeCursor retainedCursor = restored.getQueries().getEndCursor();
         var backup = restored.createBackup();
-        restored.activateLatestVersion();
         pair.setLinkStalled(true);
         pair.advanceTime(Duration.ofSeconds(1));
         restored.writeDocument("forgotten", "forgotten");
@@ -397,9 +393,6 @@ class ReusedIdentifierTest {
 
         restored.outgoingFrames.clear();
         restored.restoreBackup(backup);
-        if (isActivatedAgain) {
-            restored.activateLatestVersion();
-        }
         IntStream.range(0, 3).forEach(index -> restored.writeDocument("new-" + index, "new"));
         pair.waitUntilConverged();
 

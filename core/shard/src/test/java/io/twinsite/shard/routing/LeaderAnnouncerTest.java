@@ -2,7 +2,6 @@ package io.twinsite.shard.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
@@ -18,12 +17,8 @@ final class LeaderAnnouncerTest implements NodeClock {
     private static final NodeId PEER = new NodeId(Site.EAST, 2);
 
     private final LeaderDirectory directory = new LeaderDirectory(Site.EAST, 1);
-    private final LeaderAnnouncer announcer = new LeaderAnnouncer(
-            SELF,
-            this,
-            new PeerShards(ShardId.SINGLE, (_, _, _, _, _) -> {}),
-            directory,
-            new ClusterVersion(ClusterVersion.V1));
+    private final LeaderAnnouncer announcer =
+            new LeaderAnnouncer(SELF, this, new PeerShards(ShardId.SINGLE, (_, _, _, _, _) -> {}), directory);
     private long nowNanos;
 
     @Override
@@ -39,6 +34,7 @@ final class LeaderAnnouncerTest implements NodeClock {
     @Test
     void keepsOwnLeadershipWhenDeposedLeaderResumesAfterLongPause() {
         announcer.recordLeader(0, SELF.number(), 2);
+        announcer.tick();
         var expectedRevision = directory.getRevision();
         advanceSeconds(60);
 

@@ -2,7 +2,6 @@ package io.twinsite.shard.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
@@ -33,8 +32,6 @@ final class MapEpochTest implements NodeClock {
 
     private final Map<NodeId, LeaderDirectory> directories = new TreeMap<>();
     private final Map<NodeId, LeaderAnnouncer> announcers = new TreeMap<>();
-    private final List<Announcement> crossSiteAnnouncements = new ArrayList<>();
-    private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V1);
     private BiPredicate<NodeId, NodeId> isConnected = (_, _) -> true;
     private long wallOffsetNanos = 50 * YEAR_NANOS;
     private long nowNanos;
@@ -47,34 +44,6 @@ final class MapEpochTest implements NodeClock {
     @Override
     public long getMonotonicNanos() {
         return nowNanos;
-    }
-
-    @Test
-    void keepsFirstEpochAndFormatUntilVersionTwoIsActive() {
-        MEMBERS.forEach(this::startNode);
-        electLeader(EAST_1, 9);
-        assertThat(getAgreedRevision()).isEqualTo(new MapRevision(MapRevision.FIRST_EPOCH, 9));
-        assertThat(crossSiteAnnouncements)
-                .isNotEmpty()
-                .allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
-
-        clusterVersion.activateVersion(ClusterVersion.V2);
-        advanceSeconds(3);
-
-        assertThat(getAgreedRevision().epoch()).isGreaterThan(MapRevision.FIRST_EPOCH);
-    }
-
-    @Test
-    void sendsNoEpochsToOtherSiteBeforeVersionTwoIsActive() {
-        MEMBERS.forEach(this::startNode);
-        directories.get(EAST_2).enableEpochs();
-
-        electLeader(EAST_1, 1);
-
-        assertThat(getAgreedRevision().epoch()).isGreaterThan(MapRevision.FIRST_EPOCH);
-        assertThat(crossSiteAnnouncements)
-                .isNotEmpty()
-                .allMatch(sent -> sent.epochs().equals(MapEpochs.FIRST));
     }
 
     @Test
@@ -144,7 +113,11 @@ final class MapEpochTest implements NodeClock {
 
     @Test
     void startsNoEpochOnNodeThatIsIsolatedFromItsSite() {
-        MapRevision expectedRevision = startCluster();
+        startCluster();
+        // Otherwise its peers would start an epoch to remove it from the map.
+        directories.get(EAST_3).setAcceptsClients(false);
+        advanceSeconds(10);
+        MapRevision expectedRevision = getAgreedRevision();
         isConnected = (sender, receiver) ->
                 sender.site() != receiver.site() || !List.of(sender, receiver).contains(EAST_3);
 
@@ -170,7 +143,6 @@ final class MapEpochTest implements NodeClock {
 
     @Test
     void listsRunningNodesThatLeadNothing() {
-        clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision expectedRevision = startCluster();
 
         advanceSeconds(30);
@@ -181,7 +153,6 @@ final class MapEpochTest implements NodeClock {
 
     @Test
     void omitsFailedLeaderAtOnceAndPublishesItsReturn() {
-        clusterVersion.activateVersion(ClusterVersion.V3);
         startCluster();
         isConnected = (sender, receiver) -> !sender.equals(EAST_1) && !receiver.equals(EAST_1);
 
@@ -199,7 +170,6 @@ final class MapEpochTest implements NodeClock {
 
     @Test
     void publishesSilenceOfNodeWithoutPartitionsOnlyAtMajority() {
-        clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision expectedRevision = startCluster();
 
         isConnected = (sender, receiver) -> !sender.equals(EAST_3) && !receiver.equals(EAST_3);
@@ -214,7 +184,6 @@ final class MapEpochTest implements NodeClock {
     @ParameterizedTest
     @CsvSource({"4,true", "5,false"})
     void publishesSilenceOnlyAtLeaderThatHearsHalfOfItsSite(int siteNodeCount, boolean isPublished) {
-        clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision previousRevision = startCluster();
         var members = new ArrayList<>(MEMBERS);
         IntStream.rangeClosed(4, siteNodeCount).forEach(number -> members.add(new NodeId(Site.EAST, number)));
@@ -230,7 +199,6 @@ final class MapEpochTest implements NodeClock {
 
     @Test
     void isolatedNodeThatStillLeadsKeepsItsRevision() {
-        clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision expectedRevision = startCluster();
 
         isConnected = (sender, receiver) -> !sender.equals(EAST_1) && !receiver.equals(EAST_1);
@@ -241,7 +209,6 @@ final class MapEpochTest implements NodeClock {
 
     @Test
     void publishesThatNodeWithoutPartitionsIsStopping() {
-        clusterVersion.activateVersion(ClusterVersion.V3);
         MapRevision oldRevision = startCluster();
 
         directories.get(EAST_3).setAcceptsClients(false);
@@ -258,7 +225,6 @@ final class MapEpochTest implements NodeClock {
     }
 
     private MapRevision startCluster() {
-        clusterVersion.activateVersion(ClusterVersion.V2);
         MEMBERS.forEach(this::startNode);
         electLeader(EAST_1, 9);
         return getAgreedRevision();
@@ -273,8 +239,7 @@ final class MapEpochTest implements NodeClock {
                         ShardId.SINGLE,
                         (receiver, _, _, buffer, length) ->
                                 deliverFrame(node, receiver, Arrays.copyOf(buffer, length))),
-                directory,
-                clusterVersion);
+                directory);
         announcer.setMembers(MEMBERS);
         directories.put(node, directory);
         announcers.put(node, announcer);
@@ -282,9 +247,6 @@ final class MapEpochTest implements NodeClock {
 
     private void deliverFrame(NodeId sender, NodeId receiver, byte[] frame) {
         var announcement = Announcement.decode(frame, 1);
-        if (sender.site() != receiver.site()) {
-            crossSiteAnnouncements.add(announcement);
-        }
         if (isConnected.test(sender, receiver)) {
             announcers.get(receiver).receiveAnnouncement(sender, announcement);
         }

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String FORMAT_VERSION_KEY = "format_version";
+    private static final String CLUSTER_VERSION_KEY = "cluster_version";
 
     private static final String LOCK_FILE = "lock";
     private static final String IDENTITY_FILE = "identity.properties";
@@ -38,7 +39,8 @@ public final class DataDirectory implements AutoCloseable {
     private final Path root;
     private final FileChannel lockChannel;
     private final Identity identity;
-    private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.V1);
+    private final ClusterVersion clusterVersion = new ClusterVersion();
+    private int formatVersion = ClusterVersion.LATEST;
 
     /** The settings that must not change during the life of a data directory. */
     public record Identity(String clusterId, String nodeName, int partitionCount) {
@@ -82,23 +84,25 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns the directory's format version, which covers every file in it. */
+    /** Returns the newest version of the formats that the directory's files may have. */
+    public synchronized int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Makes earlier releases refuse the directory. Call it before any file gets a format that they cannot read. */
+    public synchronized void raiseFormatVersion() {
+        storeVersions(ClusterVersion.LATEST, clusterVersion.getActiveVersion());
+    }
+
     public ClusterVersion getClusterVersion() {
         return clusterVersion;
     }
 
-    /** Stores {@code version} and then activates it, so that no earlier release opens files of that version. */
+    /** Stores {@code version} and then activates it, so that it does not fall after a restart. */
     public synchronized void activateClusterVersion(int version) {
-        if (clusterVersion.isActive(version)) {
-            return;
+        if (!clusterVersion.isActive(version)) {
+            storeVersions(formatVersion, ClusterVersion.requireSupported("cluster", version));
         }
-        try {
-            writeIdentity(ClusterVersion.requireSupported("data directory", version));
-        } catch (IOException exception) {
-            throw new StorageException(
-                    "cannot store format_version=%d: data_directory=%s".formatted(version, root), exception);
-        }
-        clusterVersion.activateVersion(version);
     }
 
     public boolean hasQuarantinedData() {
@@ -166,7 +170,7 @@ public final class DataDirectory implements AutoCloseable {
                 throw new StorageException(
                         "data directory holds data but no identity: missing_file=" + identityFile + IDENTITY_REMEDY);
             }
-            writeIdentity(ClusterVersion.V1);
+            writeIdentity(formatVersion, clusterVersion.getActiveVersion());
         }
         var stored = new Properties();
         try (var reader = Files.newBufferedReader(identityFile)) {
@@ -174,7 +178,10 @@ public final class DataDirectory implements AutoCloseable {
         } catch (IOException | IllegalArgumentException exception) {
             throw new StorageException("cannot read the identity: file=" + identityFile + IDENTITY_REMEDY, exception);
         }
-        clusterVersion.activateVersion(parseFormatVersion(stored.getProperty(FORMAT_VERSION_KEY)));
+        formatVersion = parseVersion(stored, FORMAT_VERSION_KEY);
+        if (formatVersion > ClusterVersion.OLDEST) {
+            clusterVersion.activateVersion(parseVersion(stored, CLUSTER_VERSION_KEY));
+        }
         identity.toProperties().forEach((name, expected) -> {
             if (!expected.equals(stored.getProperty(name))) {
                 throw new StorageException(
@@ -192,22 +199,37 @@ public final class DataDirectory implements AutoCloseable {
         return ChecksummedFiles.readText(copy).isPresent() ? "" : IDENTITY_REMEDY;
     }
 
-    private int parseFormatVersion(String text) {
+    private int parseVersion(Properties stored, String key) {
+        String text = stored.getProperty(key);
         try {
             return ClusterVersion.requireSupported("data directory", Integer.parseInt(text));
         } catch (NumberFormatException | MalformedDataException exception) {
             throw new StorageException(
-                    "data directory has an unknown format_version: data_directory=%s, stored=%s, latest_supported=%d"
-                                    .formatted(root, text, ClusterVersion.LATEST)
+                    "data directory has an unknown %s: data_directory=%s, stored=%s, latest_supported=%d"
+                                    .formatted(key, root, text, ClusterVersion.LATEST)
                             + getRemedyIfUnverified(),
                     exception);
         }
     }
 
-    private void writeIdentity(int formatVersion) throws IOException {
+    private void storeVersions(int newFormatVersion, int newClusterVersion) {
+        try {
+            writeIdentity(newFormatVersion, newClusterVersion);
+        } catch (IOException exception) {
+            throw new StorageException(
+                    "cannot store format_version=%d, cluster_version=%d: data_directory=%s"
+                            .formatted(newFormatVersion, newClusterVersion, root),
+                    exception);
+        }
+        formatVersion = newFormatVersion;
+        clusterVersion.activateVersion(newClusterVersion);
+    }
+
+    private void writeIdentity(int newFormatVersion, int newClusterVersion) throws IOException {
         var properties = new Properties();
         properties.putAll(identity.toProperties());
-        properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(formatVersion));
+        properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(newFormatVersion));
+        properties.setProperty(CLUSTER_VERSION_KEY, Integer.toString(newClusterVersion));
         var text = new StringWriter();
         properties.store(text, "Twinsite data directory");
         new RedundantFile(root.resolve(IDENTITY_FILE)).writeText(text.toString());

@@ -54,7 +54,7 @@ final class RingFile {
     void freezeChanges(List<FrozenChanges> flush) {
         long firstSector =
                 Math.max(frozenOffset / PAYLOAD_BYTES, Math.ceilDiv(content.getStartOffset(), PAYLOAD_BYTES));
-        if (content.isPersistent() && content.getEndOffset() > Math.max(frozenOffset, firstSector * PAYLOAD_BYTES)) {
+        if (content.getEndOffset() > Math.max(frozenOffset, firstSector * PAYLOAD_BYTES)) {
             byte[] bytes = content.copyBytes(firstSector * PAYLOAD_BYTES);
             frozenOffset = content.getEndOffset();
             flush.add(new FrozenChanges(_ -> writeSectors(firstSector, bytes), () -> {}));

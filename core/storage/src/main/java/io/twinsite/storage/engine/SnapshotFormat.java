@@ -12,10 +12,10 @@ final class SnapshotFormat {
 
     /** Item count, last mutation sequence, applied index and header. */
     static final int TRAILER = 4;
-    /** From cluster version 2: the key of a lost document, whether its metadata is known, and that metadata. */
+    /** The key of a lost document, whether its metadata is known, and that metadata. */
     static final int LOST_DOCUMENT = 5;
 
-    /** From cluster version 3: bytes that the state machine interprets. */
+    /** Bytes that the state machine interprets. */
     static final int ATTACHMENT = 6;
 
     private SnapshotFormat() {}

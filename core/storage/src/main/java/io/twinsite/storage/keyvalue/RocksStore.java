@@ -116,9 +116,6 @@ public class RocksStore implements KeyValueStore {
         try (var batch = new WriteBatch()) {
             var adapter = new BatchAdapter(batch);
             batchWriter.accept(adapter);
-            adapter.incompleteStates
-                    .listMarkedStates(getLostRanges())
-                    .forEach(state -> adapter.putValue(state.key(), state.value()));
             // RocksDB refuses writes after it has run out of space, and resumes by itself once there is some.
             DiskFull.retryWrite(EngineClock.SYSTEM, () -> runOperation(() -> writeDurably(database, batch, families)));
             adapter.commitActions.forEach(Runnable::run);
@@ -287,7 +284,6 @@ public class RocksStore implements KeyValueStore {
 
     private final class BatchAdapter implements Batch {
         final List<Runnable> commitActions = new ArrayList<>();
-        final IncompleteStates incompleteStates = new IncompleteStates();
         private final WriteBatch batch;
 
         BatchAdapter(WriteBatch batch) {
@@ -297,7 +293,6 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void putValue(byte[] key, byte[] value) {
             runOperation(() -> batch.put(getFamily(key), key, value));
-            incompleteStates.recordPut(key, value);
             scheduleBlobReclamation(key);
         }
 
@@ -324,7 +319,6 @@ public class RocksStore implements KeyValueStore {
 
         @Override
         public void acceptLoss(KeyRange range) {
-            incompleteStates.recordCompletedRange(range);
             commitActions.add(() -> lostRangeFiles.removeRange(range));
         }
 

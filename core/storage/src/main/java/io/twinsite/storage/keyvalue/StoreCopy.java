@@ -6,7 +6,6 @@ import io.twinsite.storage.TableRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Copies the readable records of a database into a new one, in steps. Commits may run between the steps if they go to
@@ -52,30 +51,6 @@ final class StoreCopy {
         if (!records.isEmpty()) {
             target.commitBatch(batch -> records.forEach(record -> batch.putValue(record.key(), record.value())));
         }
-        if (isComplete()) {
-            IntStream.range(0, partitionCount)
-                    .filter(partition -> !target.listLostRanges(partition).isEmpty())
-                    .forEach(this::prepareForRollback);
-        }
-    }
-
-    /** Makes a release before 0.2.0 discard all that remains of {@code partition}; see {@link IncompleteStates}. */
-    private void prepareForRollback(int partition) {
-        // Such a release deletes the index's checkpoints only if it finds a journal, and they are useless without one.
-        if (hasLostRange(new KeySpace(partition, KeySpace.INDEX_JOURNAL))) {
-            KeyRange checkpoints = new KeySpace(partition, KeySpace.INDEX_SLICES).getRange();
-            target.commitBatch(batch -> batch.deleteRange(checkpoints.fromKey(), checkpoints.toKey()));
-            target.addLostRange(checkpoints);
-        }
-        var stateSpace = new KeySpace(partition, KeySpace.PARTITION_STATE);
-        byte[] state = hasLostRange(stateSpace) ? null : target.getValue(stateSpace.getStartKey());
-        if (state != null) {
-            target.commitBatch(batch -> batch.putValue(stateSpace.getStartKey(), state));
-        }
-    }
-
-    private boolean hasLostRange(KeySpace keySpace) {
-        return !target.getLostRanges().listRanges(keySpace.getRange()).isEmpty();
     }
 
     /** Reads from the current key space, and returns what remains of {@code maxBytes}. */

@@ -2,7 +2,6 @@ package io.twinsite.storage.logstructured;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.FreeSpace;
@@ -43,39 +42,29 @@ public final class LogStructuredEngine implements StorageEngine {
     private final SnapshotFiles snapshotFiles;
     private final GarbageCollector garbageCollector;
 
-    /** Like the next constructor, for an engine that writes only the formats that every release can read. */
-    public LogStructuredEngine(Path directory, EngineOptions options) {
-        this(directory, options, new ClusterVersion(ClusterVersion.V1));
-    }
-
     /**
      * Opens or creates the engine in the existing {@code directory}. A damaged or missing segment fails only the reads of
      * its records.
      *
      * @throws CorruptionException if the store is damaged or missing
      */
-    public LogStructuredEngine(Path directory, EngineOptions options, ClusterVersion clusterVersion) {
-        this(new FileEnvironment(directory, options), options, Location.MAX_SEGMENT_BYTES, clusterVersion);
+    public LogStructuredEngine(Path directory, EngineOptions options) {
+        this(new FileEnvironment(directory, options), options, Location.MAX_SEGMENT_BYTES);
     }
 
     LogStructuredEngine(Path directory, EngineOptions options, int segmentBytes) {
         this(new FileEnvironment(directory, options), options, segmentBytes);
     }
 
-    /** Opens or creates the engine in {@code environment}, with the latest formats and segments that are full at {@code segmentBytes}. */
+    /** Opens or creates the engine in {@code environment}, with segments that are full at {@code segmentBytes}. */
     public LogStructuredEngine(EngineEnvironment environment, EngineOptions options, int segmentBytes) {
-        this(environment, options, segmentBytes, ClusterVersion.createLatest());
-    }
-
-    LogStructuredEngine(
-            EngineEnvironment environment, EngineOptions options, int segmentBytes, ClusterVersion clusterVersion) {
         this.environment = environment;
         try {
             store = addResource(environment.openStore());
             SegmentDisk disk = environment.openSegmentDisk();
             var diskLimiter = new DiskLimiter(environment.getClock());
             snapshotFiles = new SnapshotFiles(disk, diskLimiter, environment.createExecutor("engine-snapshot", 1));
-            segments = addResource(new SegmentTable(disk, diskLimiter, clusterVersion));
+            segments = addResource(new SegmentTable(disk, diskLimiter));
             garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();

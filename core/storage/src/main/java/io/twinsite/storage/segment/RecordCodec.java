@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A record is a head (checksum, head length, body length, body checksum, partition, key, metadata, and optional
  * content with an empty body) followed by the body. The two checksums let a read skip the body.
  *
- * <p>From {@link io.twinsite.model.ClusterVersion#V2}, a record is <em>bound</em> to its location: its head's checksum
+ * <p>Since release 0.2.0, a record is <em>bound</em> to its location: its head's checksum
  * is XORed with a hash of the segment ID and the offset. A record that remains from a recycled file's previous use
  * therefore reads as damaged, even if it has the expected key and size.
  */

@@ -1,6 +1,5 @@
 package io.twinsite.storage.segment;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
@@ -35,7 +34,6 @@ public final class SegmentTable implements AutoCloseable {
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final SegmentIds ids = new SegmentIds();
-    private final ClusterVersion clusterVersion;
     private final FileDeleter fileDeleter;
     private final SpareFiles spareFiles;
     /** The ascending IDs of the segments that predate the restart. */
@@ -44,12 +42,11 @@ public final class SegmentTable implements AutoCloseable {
     private final int[] recoveredIndexById = new int[Location.MAX_SEGMENT_COUNT];
 
     public SegmentTable(Path directory) {
-        this(new SegmentDirectory(directory), new DiskLimiter(EngineClock.SYSTEM), ClusterVersion.createLatest());
+        this(new SegmentDirectory(directory), new DiskLimiter(EngineClock.SYSTEM));
     }
 
     /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
-    public SegmentTable(SegmentDisk disk, DiskLimiter limiter, ClusterVersion clusterVersion) {
-        this.clusterVersion = clusterVersion;
+    public SegmentTable(SegmentDisk disk, DiskLimiter limiter) {
         this.disk = disk;
         this.limiter = limiter;
         this.fileDeleter = new FileDeleter(disk, limiter);
@@ -89,7 +86,7 @@ public final class SegmentTable implements AutoCloseable {
 
     /** Adds an empty segment that uses {@code buffer} until it is sealed. Performs no I/O. */
     public synchronized Segment createSegment(MemorySegment buffer) {
-        return addSegment(allocateId(), buffer, clusterVersion.isActive(ClusterVersion.V2));
+        return addSegment(allocateId(), buffer, /* bindsRecords= */ true);
     }
 
     /** Like {@link #createSegment}, for a segment that will become full. It overwrites a spare file if there is one. */

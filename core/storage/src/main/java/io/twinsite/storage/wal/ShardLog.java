@@ -237,7 +237,7 @@ public final class ShardLog {
     }
 
     /**
-     * Starts to move the entries of a group that cannot compact out of their segments. Requires cluster version 2. Does
+     * Starts to move the entries of a group that cannot compact out of their segments. Does
      * nothing during another relocation, or until new writes have filled the log since the group's last one.
      */
     public void relocateEntries(int groupId) {

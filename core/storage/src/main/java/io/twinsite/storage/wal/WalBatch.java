@@ -16,7 +16,7 @@ final class WalBatch {
     private static final int COMPACT = 3;
     private static final int RESET = 4;
 
-    // The records of an EntryRelocation, from cluster version 2.
+    // The records of an EntryRelocation.
     private static final int COPY = 5;
     private static final int LOST_COPY = 6;
     private static final int COPY_END = 7;

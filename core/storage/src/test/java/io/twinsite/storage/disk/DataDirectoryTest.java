@@ -3,6 +3,7 @@ package io.twinsite.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.disk.DataDirectory.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,12 +23,12 @@ class DataDirectoryTest {
     @Test
     void keepsActivatedVersionAndHidesExistingDataFromOtherUsers() throws IOException {
         try (var directory = DataDirectory.open(root, IDENTITY)) {
-            directory.activateClusterVersion(2);
+            directory.activateClusterVersion(ClusterVersion.LATEST);
         }
         Files.setPosixFilePermissions(root.resolve("current"), PosixFilePermissions.fromString("rwxr-xr-x"));
 
         try (var directory = DataDirectory.open(root, IDENTITY)) {
-            assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(2);
+            assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(ClusterVersion.LATEST);
         }
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("current"))))
                 .isEqualTo("rwx------");
@@ -57,7 +58,7 @@ class DataDirectoryTest {
     @ValueSource(strings = {"identity.properties", "identity.properties.copy"})
     void repairsFlippedBitInAnyByteOfIdentity(String name) throws IOException {
         try (var directory = DataDirectory.open(root, IDENTITY)) {
-            directory.activateClusterVersion(2);
+            directory.activateClusterVersion(ClusterVersion.LATEST);
         }
         Path file = root.resolve(name);
         byte[] intactContent = Files.readAllBytes(file);
@@ -68,7 +69,7 @@ class DataDirectoryTest {
             Files.write(file, content);
 
             try (var directory = DataDirectory.open(root, IDENTITY)) {
-                assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(2);
+                assertThat(directory.getClusterVersion().getActiveVersion()).isEqualTo(ClusterVersion.LATEST);
             }
             assertThat(file).hasBinaryContent(intactContent);
         }

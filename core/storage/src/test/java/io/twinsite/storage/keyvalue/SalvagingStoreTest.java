@@ -14,14 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,26 +162,6 @@ class SalvagingStoreTest {
 
         assertThat(directories.getReplaced()).exists();
         assertThat(drainDamage()).hasSize(PARTITION_COUNT);
-    }
-
-    @Test
-    void marksStateOfPartitionWithLostRangeForEarlierReleases() throws IOException {
-        Consumer<KeyValueStore.Batch> stateWriter = batch -> IntStream.range(0, PARTITION_COUNT)
-                .forEach(index ->
-                        batch.putValue(new KeySpace(index, KeySpace.PARTITION_STATE).getStartKey(), new byte[2]));
-        int partition = damageMiddleOfTable();
-        store.commitBatch(stateWriter);
-
-        runUntilReplaced();
-        assertThat(listIncompletePartitions()).containsExactly(partition);
-
-        // A flush may have been frozen before its shard learned of the damage.
-        store.commitBatch(stateWriter);
-        assertThat(listIncompletePartitions()).containsExactly(partition);
-
-        var space = new KeySpace(partition, TABLE_ID);
-        store.commitBatch(stateWriter.andThen(batch -> batch.deleteRange(space.getStartKey(), space.getEndKey())));
-        assertThat(listIncompletePartitions()).isEmpty();
     }
 
     @Test
@@ -504,15 +482,6 @@ class SalvagingStoreTest {
 
     private void deleteParity() {
         ProtectedFile.listFiles(directories.current()).forEach(ProtectedFile::deleteParity);
-    }
-
-    /** Returns the partitions that a release before 0.2.0 discards at its start. */
-    private List<Integer> listIncompletePartitions() {
-        return IntStream.range(0, PARTITION_COUNT)
-                .filter(partition ->
-                        store.getValue(new KeySpace(partition, KeySpace.PARTITION_STATE).getStartKey())[0] == 1)
-                .boxed()
-                .toList();
     }
 
     // The null device accepts writes, and fails a sync with EINVAL.

@@ -6,7 +6,6 @@ import static io.twinsite.storage.logstructured.SimulatedEngine.OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedDocumentException;
@@ -37,7 +36,7 @@ class ColdScanTest {
             .toList();
 
     private final EngineDisks disks = EngineDisks.createEmpty();
-    private final SimulatedEngine engine = new SimulatedEngine(disks, SEGMENT_BYTES, ClusterVersion.createLatest());
+    private final SimulatedEngine engine = new SimulatedEngine(disks, SEGMENT_BYTES);
 
     private record ScanCost(long readCount, long byteCount) {}
 

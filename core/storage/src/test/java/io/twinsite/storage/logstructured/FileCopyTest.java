@@ -4,7 +4,6 @@ import static io.twinsite.storage.PartitionModel.createDocument;
 import static io.twinsite.storage.logstructured.SimulatedEngine.SEGMENT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedDocumentException;
@@ -18,7 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens file-level copies of a running engine, whose index and segments are from different times. */
 class FileCopyTest {
@@ -32,17 +31,13 @@ class FileCopyTest {
     private static final int KEY_COUNT = 62;
 
     @ParameterizedTest
-    @CsvSource({"1, 1, false", "1, 2, false", "2, 2, false", "2, 2, true"})
-    void returnsNoRecordOfAnotherVersionOrKey(int firstVersion, int lastVersion, boolean rotatesKeys) {
+    @ValueSource(booleans = {false, true})
+    void returnsNoRecordOfAnotherVersionOrKey(boolean rotatesKeys) {
         var disks = EngineDisks.createEmpty();
         var segmentCopies = new ArrayList<MemoryDisk>();
         var storeCopies = new ArrayList<MemoryKeyValueStore>();
-        var version = new ClusterVersion(firstVersion);
-        try (var engine = new SimulatedEngine(disks, SEGMENT_BYTES, version)) {
+        try (var engine = new SimulatedEngine(disks, SEGMENT_BYTES)) {
             for (int round = 0; round < ROUND_COUNT; round++) {
-                if (round == ROUND_COUNT / 2) {
-                    version.activateVersion(lastVersion);
-                }
                 List<Document> documents = createDocuments(round);
                 int startIndex = rotatesKeys ? round : 0;
                 for (int index = 0; index < KEY_COUNT; index++) {

@@ -2,7 +2,6 @@ package io.twinsite.storage.logstructured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionModel;
 import io.twinsite.storage.PartitionStorage;
@@ -25,8 +24,6 @@ class PowerLossTest {
     private static final int PARTITION_COUNT = 3;
     private static final int BOOT_COUNT = 8;
     /** From this seed on, the first half of the boots write the formats of V1. */
-    private static final int FIRST_UPGRADE_SEED = 60;
-
     private static final int SEGMENT_BYTES = 2 << 10;
 
     private final List<PartitionModel> models = new ArrayList<>();
@@ -51,10 +48,7 @@ class PowerLossTest {
         for (int boot = 0; boot < BOOT_COUNT; boot++) {
             var options = EngineOptions.createDefault(PARTITION_COUNT, loop.pickElement(List.of(1, 2, 3)))
                     .withFlushPolicy(8 << 10, Duration.ofMillis(loop.pickElement(List.of(2, 50, 500))));
-            var version = new ClusterVersion(
-                    seed >= FIRST_UPGRADE_SEED && boot < BOOT_COUNT / 2 ? ClusterVersion.V1 : ClusterVersion.V2);
-            try (var engine =
-                    new LogStructuredEngine(new MemoryEnvironment(loop, disks), options, SEGMENT_BYTES, version)) {
+            try (var engine = new LogStructuredEngine(new MemoryEnvironment(loop, disks), options, SEGMENT_BYTES)) {
                 List<PartitionStorage> partitions = IntStream.range(0, PARTITION_COUNT)
                         .mapToObj(partition -> engine.getShard(partition % options.shardCount())
                                 .getPartition(partition))

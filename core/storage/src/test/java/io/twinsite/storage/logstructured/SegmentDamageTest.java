@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DamagedDocumentException;
@@ -236,7 +235,7 @@ class SegmentDamageTest {
     void reportsValidRecordThatIndexDoesNotExpect() throws IOException {
         engine.close();
         var newDisks = EngineDisks.createEmpty();
-        engine = new SimulatedEngine(newDisks, SimulatedEngine.SEGMENT_BYTES, new ClusterVersion(ClusterVersion.V1));
+        engine = new SimulatedEngine(newDisks);
         Document document = createDocument(Key.of("pallet-1"), 1, BODY_BYTES);
         engine.putDocument(document);
         engine.flushShards();
@@ -273,7 +272,7 @@ class SegmentDamageTest {
     void reportsMorePositionsThanItsQueueHoldsAsTheyAreRepaired() throws IOException {
         engine.close();
         var lostDisks = EngineDisks.createEmpty();
-        engine = new SimulatedEngine(lostDisks, 1 << 20, ClusterVersion.createLatest());
+        engine = new SimulatedEngine(lostDisks, 1 << 20);
         List<Document> lost = IntStream.range(0, 12_000)
                 .mapToObj(number -> createDocument(Key.of("tag-" + number), 1, 1))
                 .toList();
@@ -283,7 +282,7 @@ class SegmentDamageTest {
         for (String name : lostDisks.segmentDisk().listFiles()) {
             lostDisks.segmentDisk().deleteFile(name);
         }
-        engine = new SimulatedEngine(lostDisks, 1 << 20, ClusterVersion.createLatest());
+        engine = new SimulatedEngine(lostDisks, 1 << 20);
 
         var repaired = new HashSet<Long>();
         for (int round = 0; round < 5; round++) {
@@ -298,12 +297,11 @@ class SegmentDamageTest {
         assertThat(repaired).isEqualTo(getPositions(lost));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {ClusterVersion.V1, ClusterVersion.V2})
-    void writesChecksumOfEarlierReleasesUntilV2IsActive(int version) throws IOException {
+    @Test
+    void bindsHeadChecksumToLocation() throws IOException {
         engine.close();
         var newDisks = EngineDisks.createEmpty();
-        engine = new SimulatedEngine(newDisks, SimulatedEngine.SEGMENT_BYTES, new ClusterVersion(version));
+        engine = new SimulatedEngine(newDisks);
 
         engine.putDocument(DOCUMENTS.getFirst());
         engine.flushShards();
@@ -311,7 +309,7 @@ class SegmentDamageTest {
         var record = ByteBuffer.wrap(newDisks.segmentDisk().openFile(FILE_NAME).readBytes(0, BODY_BYTES));
         var crc = new CRC32C();
         crc.update(record.slice(Integer.BYTES, record.getInt(Integer.BYTES) - Integer.BYTES));
-        assertThat(record.getInt(0) ^ (int) crc.getValue()).isEqualTo(version == ClusterVersion.V1 ? 0 : 0x72FE94F9);
+        assertThat(record.getInt(0) ^ (int) crc.getValue()).isEqualTo(0x72FE94F9);
     }
 
     /** Returns the documents that {@code fault} damages. */

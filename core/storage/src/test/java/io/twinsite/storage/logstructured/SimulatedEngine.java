@@ -1,6 +1,5 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentTable;
@@ -22,12 +21,12 @@ final class SimulatedEngine implements AutoCloseable {
     private final LogStructuredEngine engine;
 
     SimulatedEngine(EngineDisks disks) {
-        this(disks, SEGMENT_BYTES, ClusterVersion.createLatest());
+        this(disks, SEGMENT_BYTES);
     }
 
-    SimulatedEngine(EngineDisks disks, int segmentBytes, ClusterVersion clusterVersion) {
+    SimulatedEngine(EngineDisks disks, int segmentBytes) {
         environment = new MemoryEnvironment(loop, disks);
-        engine = new LogStructuredEngine(environment, OPTIONS, segmentBytes, clusterVersion);
+        engine = new LogStructuredEngine(environment, OPTIONS, segmentBytes);
         tickShards();
     }
 

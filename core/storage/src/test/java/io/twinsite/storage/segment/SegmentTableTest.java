@@ -4,9 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.ClusterVersion;
-import io.twinsite.storage.EngineClock;
-import io.twinsite.storage.disk.DiskLimiter;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -80,11 +77,9 @@ class SegmentTableTest {
     @Test
     void deletesInsteadOfRecyclingFileWhoseRecordsMayBeUnbound() {
         writeSealedSegment("before the restart");
+        writeSealedSegment("also before the restart");
         closeTable();
-        var version = new ClusterVersion(ClusterVersion.V1);
-        segments = new SegmentTable(new SegmentDirectory(directory), new DiskLimiter(EngineClock.SYSTEM), version);
-        writeSealedSegment("before the upgrade");
-        version.activateVersion(ClusterVersion.V2);
+        openTable();
         segments.listSegments().forEach(segment -> segments.retireSegment(segment, RETIRED_NANOS));
 
         writeSealedSegment("new");

@@ -5,7 +5,6 @@ import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.ClusterVersion;
 import java.util.ArrayList;
 
 class EntryFuzzTest {
@@ -19,7 +18,7 @@ class EntryFuzzTest {
                 effects.add(EntryCodec.readEffect(reader));
             }
             var writer = new ByteWriter();
-            EntryCodec.writeEntry(ClusterVersion.LATEST, new PartitionHeader(), header, effects, writer);
+            EntryCodec.writeEntry(new PartitionHeader(), header, effects, writer);
             return writer.toByteArray();
         });
     }

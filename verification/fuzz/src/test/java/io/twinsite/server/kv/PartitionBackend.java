@@ -2,7 +2,6 @@ package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.model.NodeClock;
@@ -42,15 +41,7 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
 
     PartitionBackend() {
         var storage = new MemoryEngine(EngineOptions.createDefault(1, 1)).getShard(0);
-        context = new ShardContext(
-                Site.EAST,
-                this,
-                new SplittableRandom(1),
-                SETTINGS,
-                storage,
-                dictionaries,
-                ClusterVersion.createLatest(),
-                _ -> {});
+        context = new ShardContext(Site.EAST, this, new SplittableRandom(1), SETTINGS, storage, dictionaries, _ -> {});
         partition = new Partition(0, context, this);
         partition.apply(++lastIndex, new byte[0]);
         partition.onLeadershipAcquired(1);

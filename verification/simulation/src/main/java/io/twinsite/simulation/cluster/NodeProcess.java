@@ -1,6 +1,5 @@
 package io.twinsite.simulation.cluster;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.partition.compression.DictionaryRegistry;
@@ -235,11 +234,6 @@ public final class NodeProcess {
                         kind,
                         Arrays.copyOf(buffer, length));
             }
-
-            @Override
-            public int getPeerVersion(NodeId target, int targetIndex) {
-                return cluster.isFirstVersionNode(target) ? ClusterVersion.V1 : ClusterVersion.LATEST;
-            }
         };
         var environment = new ShardEnvironment(
                 clock,
@@ -252,7 +246,6 @@ public final class NodeProcess {
                 transport,
                 leaders,
                 healthDriver.getHealth(),
-                ClusterVersion.createLatest(),
                 backlogBytes);
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId(), shardCount), environment);
         shard.openReplicas(cluster.getInitialMemberships());

@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,7 +42,6 @@ public final class SimulatedCluster {
     private final WeakHashMap<Partition, Long> observedIndexes = new WeakHashMap<>();
     private Consumer<Replica> applyListener = _ -> {};
     private BiPredicate<NodeId, FrameKind> isFrameDropped = (_, _) -> false;
-    private Set<NodeId> firstVersionNodes = Set.of();
     private int cpuSlowdownFactor;
     private boolean hasCoordinators;
     private boolean hasSalvageForwarders;
@@ -206,20 +204,9 @@ public final class SimulatedCluster {
         isFrameDropped = isDropped;
     }
 
-    /** Makes {@code nodeIds} appear to support only cluster version 1, and exchange no record copies. */
-    public void setFirstVersionNodes(Set<NodeId> nodeIds) {
-        firstVersionNodes = nodeIds;
-    }
-
-    boolean isFirstVersionNode(NodeId nodeId) {
-        return firstVersionNodes.contains(nodeId);
-    }
-
     void sendFrame(
             SimulatedNode sender, ShardId senderShard, NodeId target, int shardIndex, FrameKind kind, byte[] frame) {
-        if (isFrameDropped.test(target, kind)
-                || (kind == FrameKind.RECORD_REPAIR
-                        && (isFirstVersionNode(target) || isFirstVersionNode(sender.getId())))) {
+        if (isFrameDropped.test(target, kind)) {
             return;
         }
         scheduler.traceOutput(Arrays.hashCode(frame));

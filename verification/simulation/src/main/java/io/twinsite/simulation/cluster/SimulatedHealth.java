@@ -1,6 +1,5 @@
 package io.twinsite.simulation.cluster;
 
-import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.health.NodeHealth;
@@ -28,8 +27,7 @@ final class SimulatedHealth {
                 (target, frame) -> cluster.sendToProcess(
                         node,
                         cluster.getNode(target),
-                        receiver -> receiver.getHealthDriver().receiveFrame(node.getId(), frame)),
-                ClusterVersion.createLatest());
+                        receiver -> receiver.getHealthDriver().receiveFrame(node.getId(), frame)));
         monitor.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());
     }
 
