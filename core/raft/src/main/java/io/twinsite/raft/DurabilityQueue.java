@@ -1,24 +1,43 @@
 package io.twinsite.raft;
 
+import io.twinsite.raft.flow.ReplicaLatency;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
-/** Runs actions, in order, once every log store write that preceded them is durable. */
+/**
+ * Runs actions, in order, once every log store write that preceded them is durable. Deferrable writes and actions cause no
+ * sync, and join the next one.
+ */
 final class DurabilityQueue {
     /** {@code firstActionNumber} counts the actions that were queued before the batch's first write. */
-    private record Batch(long number, long submitMillis, long firstActionNumber) {}
+    private record Batch(long number, long submitMillis, long submitNanos, long firstActionNumber) {}
 
+    final ReplicaLatency latency = new ReplicaLatency();
     private final RaftLogStore logStore;
+    private final LongSupplier monotonicClock;
     private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
     private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
     private long queuedActionCount;
     private long firstOpenActionNumber;
     private boolean hasUnsubmittedWrites;
+    private boolean isSubmitDue;
 
-    DurabilityQueue(RaftLogStore logStore) {
+    DurabilityQueue(RaftLogStore logStore, LongSupplier monotonicClock) {
+        this.monotonicClock = monotonicClock;
         this.logStore = logStore;
     }
 
     void recordWrite() {
+        recordDeferrableWrite();
+        expediteWrites();
+    }
+
+    /** Makes this turn submit the writes so far. */
+    void expediteWrites() {
+        isSubmitDue = hasUnsubmittedWrites;
+    }
+
+    void recordDeferrableWrite() {
         if (!hasUnsubmittedWrites) {
             hasUnsubmittedWrites = true;
             firstOpenActionNumber = queuedActionCount;
@@ -27,6 +46,12 @@ final class DurabilityQueue {
 
     /** Runs {@code action} during this call if no write is outstanding. */
     void runWhenDurable(Runnable action) {
+        expediteWrites();
+        runAfterDeferredSync(action);
+    }
+
+    /** Like {@link #runWhenDurable}, but leaves the writes deferred. */
+    void runAfterDeferredSync(Runnable action) {
         if (hasUnsubmittedWrites || !submittedBatches.isEmpty()) {
             actions.add(action);
             queuedActionCount++;
@@ -36,15 +61,17 @@ final class DurabilityQueue {
     }
 
     void submitWrites(long nowMillis) {
-        if (hasUnsubmittedWrites) {
+        if (isSubmitDue) {
+            isSubmitDue = false;
             hasUnsubmittedWrites = false;
-            submittedBatches.add(new Batch(logStore.submitBatch(), nowMillis, firstOpenActionNumber));
+            submittedBatches.add(
+                    new Batch(logStore.submitBatch(), nowMillis, monotonicClock.getAsLong(), firstOpenActionNumber));
         }
     }
 
     void onBatchDurable(long batchNumber) {
         while (!submittedBatches.isEmpty() && submittedBatches.getFirst().number() <= batchNumber) {
-            submittedBatches.removeFirst();
+            latency.recordSample(submittedBatches.removeFirst().submitNanos(), monotonicClock.getAsLong());
             long endActionNumber = findFirstWaitingAction();
             while (queuedActionCount - actions.size() < endActionNumber) {
                 actions.removeFirst().run();

@@ -30,6 +30,9 @@ final class Election {
     private int unsyncedVoteCount;
     private boolean isHandover;
 
+    /** Whether {@link #deadlineMillis} only leaves the first campaign to the voters of a higher rank. */
+    private boolean isYieldingByRank;
+
     /** Whether this replica, or one that requested its report, may have restarted since the last leader. */
     private boolean mayFollowRestart = true;
 
@@ -101,11 +104,13 @@ final class Election {
     /** Staggers the voters by rank, which avoids most split votes without a long random wait. */
     void schedulePreVote() {
         scheduleByRank(shard.settings.getHeartbeatIntervalMillis());
+        isYieldingByRank = true;
     }
 
     /** Leaves the preferred leader more time after a boot, when every group elects at once. */
     void scheduleFirstPreVote() {
         scheduleByRank(shard.settings.electionTimeoutMillis());
+        isYieldingByRank = false;
     }
 
     void tick() {
@@ -122,6 +127,12 @@ final class Election {
 
     void onVoteRequest(Peer candidate, VoteRequest request) {
         long term = replica.getTerm() + (request.isPreVote() ? 1 : 0);
+        if (isYieldingByRank
+                && request.isPreVote()
+                && replica.log.getLastPosition().isAfter(request.last())) {
+            // Under load the spare follower's log is shorter, so waiting for its campaign would delay half the groups.
+            deadlineMillis = shard.getNowMillis();
+        }
         if (term <= votedTerm || !isAcceptable(term, request.last())) {
             return;
         }
@@ -259,6 +270,7 @@ final class Election {
     }
 
     private void setRandomDeadline(long minDelayMillis) {
+        isYieldingByRank = false;
         deadlineMillis = shard.getNowMillis() + minDelayMillis + shard.random.nextLong(minDelayMillis);
     }
 

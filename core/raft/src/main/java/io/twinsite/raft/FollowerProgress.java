@@ -45,6 +45,17 @@ final class FollowerProgress {
     private long probeMillis;
     private long lastProgressMillis;
 
+    /** Whether the entries from {@link #nextIndex} on wait for the shard's deferred work. See {@link RoundSender}. */
+    private boolean isDeferring;
+
+    /** The last index whose acknowledgement was requested as urgent. */
+    private long urgentIndex;
+
+    /** The index whose acknowledgement ends the present measurement of the peer's latency, or 0. */
+    private long timedIndex;
+
+    private long timedNanos;
+
     private boolean isRecovering;
 
     /** Whether the replica has requested a report, and has not shown since that it counts toward a quorum. */
@@ -111,11 +122,44 @@ final class FollowerProgress {
         return isAvailable()
                 && state == State.REPLICATING
                 && !isRepairRequested()
-                && nextIndex > replica.getCommitIndex()
+                && (isDeferring || nextIndex > replica.getCommitIndex())
                 && matchIndex
                         >= Math.max(
                                 1,
                                 replica.getMemberships().committed().position().index());
+    }
+
+    /** Returns whether a commit can depend on this replica. */
+    boolean isKeepingUp() {
+        return isCaughtUp() && (matchIndex == nextIndex - 1 || !isAcknowledgementOverdue());
+    }
+
+    /** Withholds new entries until {@link #sendDeferredEntries} or {@link #expediteEntries}. */
+    void deferEntries() {
+        if (!isDeferring && matchIndex == nextIndex - 1) {
+            recordProgress();
+        }
+        isDeferring = true;
+        shard.deferringGroups.add(replica.groupId);
+    }
+
+    void sendDeferredEntries() {
+        if (isDeferring) {
+            sendAppends(/* isDeferred= */ true);
+            isDeferring = false;
+            if (peer.latency.needsSample(shard.getFlushNanos()) || !peer.currentWindow.isMostlyFree()) {
+                requestAcknowledgement();
+            }
+        }
+    }
+
+    /** Sends the entries that the replica lacks, and asks it to acknowledge them and all earlier ones at once. */
+    void expediteEntries() {
+        if (state == State.REPLICATING && peer.isReachable()) {
+            sendAppends(/* isDeferred= */ false);
+            isDeferring = false;
+            requestAcknowledgement();
+        }
     }
 
     boolean isAcknowledgementOverdue() {
@@ -273,8 +317,8 @@ final class FollowerProgress {
         if (state == State.SNAPSHOTTING) {
             sendSnapshot();
         }
-        if (state != State.SNAPSHOTTING) {
-            sendAppends();
+        if (state != State.SNAPSHOTTING && (!isDeferring || isProbeDue)) {
+            sendAppends(/* isDeferred= */ false);
         }
         if (barrierIndex != 0
                 && !isAdmissionSent
@@ -309,6 +353,9 @@ final class FollowerProgress {
     private void releaseResources() {
         verification.releaseExport();
         isRepairing = false;
+        isDeferring = false;
+        urgentIndex = 0;
+        timedIndex = 0;
         window.releaseThrough(Long.MAX_VALUE);
         if (snapshot != null) {
             snapshot.close();
@@ -337,6 +384,10 @@ final class FollowerProgress {
             nextIndex = Math.max(nextIndex, index + 1);
             window.releaseThrough(index);
             recordProgress();
+            if (timedIndex != 0 && index >= timedIndex) {
+                timedIndex = 0;
+                peer.latency.recordSample(timedNanos, shard.getMonotonicNanos());
+            }
         }
         if (sentSnapshotIndex != 0 && isCaughtUp()) {
             sentSnapshotIndex = 0;
@@ -373,7 +424,7 @@ final class FollowerProgress {
         state = State.SNAPSHOTTING;
     }
 
-    private void sendAppends() {
+    private void sendAppends(boolean isDeferred) {
         if (nextIndex <= log.getBaseIndex()) {
             startProbing(log.getBaseIndex() + 1);
         }
@@ -389,22 +440,40 @@ final class FollowerProgress {
             if (matchIndex == nextIndex - 1) {
                 recordProgress();
             }
-            if (nextIndex <= replica.getCommitIndex()) {
+            if (!isDeferring && nextIndex <= replica.getCommitIndex()) {
                 peer.recordCatchUp();
             }
             sendAppend(entries);
+            if (!isDeferred) {
+                requestAcknowledgement();
+            }
         }
         if (isProbeDue) {
             isProbeDue = false;
             probeMillis = shard.getNowMillis() + shard.settings.getRetryIntervalMillis();
             sendAppend(List.of());
+            peer.requestAcknowledgement(replica.groupId);
+        }
+    }
+
+    private void requestAcknowledgement() {
+        long sentIndex = nextIndex - 1;
+        if (state == State.REPLICATING && sentIndex > Math.max(matchIndex, urgentIndex)) {
+            urgentIndex = sentIndex;
+            peer.requestAcknowledgement(replica.groupId);
+            if (timedIndex == 0) {
+                timedIndex = sentIndex;
+                timedNanos = shard.getFlushNanos();
+            }
         }
     }
 
     private void sendAppend(List<LogEntry> entries) {
-        replica.send(peer, new Append(log.getPosition(nextIndex - 1), replica.getCommitIndex(), entries));
+        // A commit index beyond the follower's log would make it treat deferred entries as a catch-up.
+        long commitIndex = isDeferring ? getDeliverableCommitIndex() : replica.getCommitIndex();
+        replica.send(peer, new Append(log.getPosition(nextIndex - 1), commitIndex, entries));
         nextIndex += entries.size();
-        sentCommitIndex = getDeliverableCommitIndex();
+        sentCommitIndex = Math.min(commitIndex, nextIndex - 1);
     }
 
     private void sendSnapshot() {

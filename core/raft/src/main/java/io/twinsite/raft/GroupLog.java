@@ -183,7 +183,7 @@ final class GroupLog {
         lastTerm = entry.term();
         hasUnwatchedEntries = true;
         store.appendEntry(groupId, index, entry);
-        shard.durability.recordWrite();
+        shard.durability.recordDeferrableWrite();
         shard.dirtyGroups.add(groupId);
     }
 
@@ -195,7 +195,7 @@ final class GroupLog {
         hasUnwatchedEntries = false;
         long watchedIndex = lastIndex;
         long expectedTruncationCount = truncationCount;
-        shard.durability.runWhenDurable(() -> {
+        shard.durability.runAfterDeferredSync(() -> {
             if (truncationCount == expectedTruncationCount) {
                 durableIndex = watchedIndex;
                 onDurable.run();

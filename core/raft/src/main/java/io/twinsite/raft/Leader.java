@@ -1,7 +1,6 @@
 package io.twinsite.raft;
 
 import io.twinsite.raft.Message.NotLeader;
-import io.twinsite.raft.Message.ReadProbe;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ final class Leader {
     private final GroupLog log;
     private final Recovery recovery;
     private final FollowerSet followers;
+    private final RoundSender rounds;
     private final long termStartIndex;
     private final long termStartMillis;
 
@@ -43,6 +43,7 @@ final class Leader {
         this.recovery = recovery;
         this.termStartMillis = shard.getNowMillis();
         this.followers = new FollowerSet(replica);
+        this.rounds = new RoundSender(replica, followers, reads);
         this.transfer = new LeadershipTransfer(replica, followers);
         // An elected log holds every committed entry, and the engine holds no others.
         replica.advanceCommitIndex(Math.max(
@@ -73,6 +74,8 @@ final class Leader {
     long appendEntry(int type, byte[] payload) {
         long index = log.getLastIndex() + 1;
         replica.appendEntry(index, new LogEntry(replica.getTerm(), type, payload));
+        shard.durability.expediteWrites();
+        shard.rounds.recordDeferredBytes(payload.length);
         return index;
     }
 
@@ -170,7 +173,7 @@ final class Leader {
             voter.confirmOverdueBarrier(reads);
         }
         if (!reads.isEmpty() && shard.getNowMillis() >= readRetryMillis) {
-            startReadRound();
+            startRound(/* includesReads= */ true, /* needsAllFollowers= */ true);
         }
         boolean isReplicating = followers.tick();
         boolean isTransferPending = isAcquired && transfer.tick();
@@ -183,12 +186,24 @@ final class Leader {
     }
 
     void flush() {
-        if (reads.needsRound()) {
-            startReadRound();
+        if (rounds.hasNewEntries() || (reads.needsRound() && shard.rounds.isRoundDue())) {
+            startRound(reads.needsRound(), transfer.isActive());
+        } else if (reads.needsRound()) {
+            shard.dirtyGroups.add(replica.groupId);
         }
         for (FollowerProgress follower : followers.getAll()) {
             follower.sendPending();
         }
+    }
+
+    void sendDeferredEntries() {
+        for (FollowerProgress follower : followers.getAll()) {
+            follower.sendDeferredEntries();
+        }
+    }
+
+    void onRoundLate() {
+        rounds.onRoundLate();
     }
 
     void resumeReading() {
@@ -198,6 +213,7 @@ final class Leader {
     }
 
     void stepDown(int successorId) {
+        rounds.stopWaiting();
         for (FollowerProgress follower : followers.getAll()) {
             follower.close();
             replica.send(follower.peer, new NotLeader(successorId));
@@ -263,22 +279,19 @@ final class Leader {
         }
     }
 
-    private void startReadRound() {
-        var probe = new ReadProbe(reads.startRound());
-        readRetryMillis = shard.getNowMillis() + shard.settings.getHeartbeatIntervalMillis();
-        for (FollowerProgress voter : followers.getVoters()) {
-            if (voter.peer.isReachable()) {
-                replica.send(voter.peer, probe);
-            }
+    private void startRound(boolean includesReads, boolean needsAllFollowers) {
+        rounds.startRound(includesReads, needsAllFollowers);
+        if (includesReads) {
+            readRetryMillis = shard.getNowMillis() + shard.settings.getHeartbeatIntervalMillis();
+            completeReads();
         }
-        completeReads();
     }
 
     private void completeReads() {
-        if (!reads.isEmpty()) {
-            long confirmedRound =
-                    followers.findQuorumValue(reads.getStartedRound(), FollowerProgress::getConfirmedReadRound);
-            reads.completeRequests(confirmedRound, replica);
-        }
+        long confirmedRound = reads.isEmpty()
+                ? reads.getStartedRound()
+                : followers.findQuorumValue(reads.getStartedRound(), FollowerProgress::getConfirmedReadRound);
+        rounds.checkProgress(confirmedRound);
+        reads.completeRequests(confirmedRound, replica);
     }
 }

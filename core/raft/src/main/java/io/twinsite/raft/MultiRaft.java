@@ -1,12 +1,14 @@
 package io.twinsite.raft;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.raft.flow.GroupQueue;
 import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * All Raft groups of one shard. Not thread-safe.
  *
  * <p>The owner delivers inputs ({@link #receive}, {@link #onBatchDurable}, {@link #tick}), lets its state machines
- * propose, and ends each turn with the scheduler's tasks and {@link #flush}.
- * A leader applies entries as soon as an input commits them, and a
- * follower in batches ({@link ApplyQueue}). A turn costs time only for the peers and for the groups that have work.
+ * propose, and ends each turn with the scheduler's tasks and {@link #flush}. It runs a turn at {@link
+ * #getNextTurnNanos} even without input. A leader applies entries as soon as an input commits them, and a follower in
+ * batches ({@link ApplyQueue}). A turn costs time only for the peers and for the groups that have work.
  */
 public final class MultiRaft {
     private final RaftContext shard;
@@ -36,6 +38,7 @@ public final class MultiRaft {
     private final List<Envelope> receivedEnvelopes = new ArrayList<>();
 
     private final IntConsumer delayedEntryApplier = this::applyDelayedEntries;
+    private final IntConsumer lateRoundHandler = this::onRoundLate;
 
     private boolean wasLeadershipEligible = true;
     private long nextCommitSaveMillis;
@@ -172,14 +175,31 @@ public final class MultiRaft {
 
     /** Ends a turn: sends each peer its messages, normally in one frame, and submits at most one log batch. */
     public void flush() {
+        shard.startFlush();
+        shard.roundDeadlines.expireDeadlines(shard.getFlushNanos(), lateRoundHandler);
         for (int remaining = shard.dirtyGroups.getSize(); remaining > 0; remaining--) {
             int groupId = shard.dirtyGroups.removeFirst();
             openGroup(groupId).flush();
             activeGroups.add(groupId);
         }
+        if (shard.rounds.isDeferredWorkDue()) {
+            startDeferredWork();
+        }
+        shard.peers.answerUrgentFrames();
         shard.durability.submitWrites(shard.getNowMillis());
         shard.peers.flush();
+        shard.rounds.endTurn(shard.roundDeadlines.getSize());
         shard.applyQueue.drainDueGroups(shard.getNowMillis(), delayedEntryApplier);
+    }
+
+    /** Returns the monotonic time at which a round is due or late, or {@link RoundSchedule#NEVER}. Call it after a flush. */
+    public long getNextTurnNanos() {
+        return Math.min(shard.rounds.getNextRoundNanos(), shard.roundDeadlines.getEarliestNanos());
+    }
+
+    /** Returns the times after which a group's round was late, and went to its spare follower. Thread-safe. */
+    public LatencyHistogram getLateRoundTimes() {
+        return shard.lateRoundTimes;
     }
 
     /**
@@ -306,6 +326,20 @@ public final class MultiRaft {
     /** Returns the last index that the local log of an open group has synced. */
     public long getDurableIndex(int groupId) {
         return Objects.requireNonNull(findGroup(groupId)).replica.log.getDurableIndex();
+    }
+
+    private void startDeferredWork() {
+        while (shard.deferringGroups.getSize() > 0) {
+            Leader leader = findLeader(shard.deferringGroups.removeFirst());
+            if (leader != null) {
+                leader.sendDeferredEntries();
+            }
+        }
+        shard.durability.expediteWrites();
+    }
+
+    private void onRoundLate(int groupId) {
+        Objects.requireNonNull(findLeader(groupId)).onRoundLate();
     }
 
     private void applyDelayedEntries(int groupId) {

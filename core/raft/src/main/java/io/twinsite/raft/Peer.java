@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import io.twinsite.model.ShardId;
 import io.twinsite.raft.flow.CatchUpSweep;
 import io.twinsite.raft.flow.PeerWindow;
+import io.twinsite.raft.flow.ReplicaLatency;
 import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.raft.link.ShardLink;
 import java.util.ArrayList;
@@ -41,9 +42,11 @@ final class Peer {
     final PeerWindow catchUpWindow;
 
     final CatchUpSweep catchUpSweep;
+    final ReplicaLatency latency = new ReplicaLatency();
 
     private final RaftContext shard;
     private final Listener listener;
+    private final Runnable messageExpediter = this::expediteMessages;
 
     /** By remote shard index. A link is never replaced, because its sequence numbers must not repeat. */
     private final List<ShardLink> allLinks = new ArrayList<>();
@@ -57,6 +60,10 @@ final class Peer {
     private boolean isLeadershipEligible;
     private boolean isNewProcess;
     private boolean hasLostFrame;
+
+    /** Whether an urgent frame has arrived in this turn. */
+    private boolean isAcknowledgementUrgent;
+
     private boolean isHeartbeatEnabled = true;
 
     Peer(int nodeId, RaftContext shard, Listener listener) {
@@ -110,9 +117,32 @@ final class Peer {
 
     void send(Envelope envelope) {
         if (isReachable) {
-            envelope.writeTo(allLinks.get(envelope.groupId() % shardCount).getBodyWriter());
+            ShardLink link = allLinks.get(envelope.groupId() % shardCount);
+            envelope.writeTo(link.getBodyWriter());
+            if (!canDefer(envelope.message())) {
+                link.expediteBody();
+            }
         } else {
             recordDroppedMessage();
+        }
+    }
+
+    /** Makes the peer sync and acknowledge at once what it has received for {@code groupId}. */
+    void requestAcknowledgement(int groupId) {
+        allLinks.get(groupId % shardCount).requestUrgentFrame();
+    }
+
+    void expediteMessages() {
+        for (ShardLink link : links) {
+            link.expediteBody();
+        }
+    }
+
+    /** Call it after the groups have queued their acknowledgements, and before the log batch is submitted. */
+    void answerUrgentFrames() {
+        if (isAcknowledgementUrgent) {
+            isAcknowledgementUrgent = false;
+            shard.durability.runWhenDurable(messageExpediter);
         }
     }
 
@@ -140,6 +170,7 @@ final class Peer {
             link.resetLink(header.senderNonce());
             onRestarted();
         }
+        isAcknowledgementUrgent |= header.isUrgent();
         hasLostFrame |= !link.receiveHeader(header);
         updateReachability();
         return header.receiverNonce() == shard.bootNonce && isReachable;
@@ -172,9 +203,23 @@ final class Peer {
     void flush() {
         currentWindow.resumeWaiters();
         catchUpWindow.resumeWaiters();
+        if (shard.rounds.isDeferredWorkDue()) {
+            expediteMessages();
+        }
         for (ShardLink link : links) {
             link.flush(isHeartbeatEnabled);
         }
+    }
+
+    /** Returns whether {@code message} may wait for the link's next frame, or else for the shard's deferred work. */
+    private boolean canDefer(Message message) {
+        return switch (message) {
+            case Message.AppendAccepted _ -> true;
+            case Message.Commit _ -> shard.rounds.isBusy();
+            // A read shares the acknowledgement of the writes that it came with.
+            case Message.ReadConfirmed _ -> isAcknowledgementUrgent;
+            default -> false;
+        };
     }
 
     private void updateShardCount(int newShardCount) {

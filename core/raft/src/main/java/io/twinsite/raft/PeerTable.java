@@ -57,6 +57,12 @@ final class PeerTable {
         }
     }
 
+    void answerUrgentFrames() {
+        for (Peer peer : peers) {
+            peer.answerUrgentFrames();
+        }
+    }
+
     void flush() {
         for (Peer peer : peers) {
             peer.flush();

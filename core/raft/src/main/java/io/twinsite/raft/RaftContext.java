@@ -1,13 +1,16 @@
 package io.twinsite.raft;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.raft.flow.Budget;
+import io.twinsite.raft.flow.GroupDeadlines;
 import io.twinsite.raft.flow.GroupQueue;
 import io.twinsite.raft.flow.ReturnPacer;
 import io.twinsite.raft.link.LinkHost;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -33,6 +36,12 @@ final class RaftContext implements LinkHost {
     /** The groups that the next flush visits. */
     final GroupQueue dirtyGroups;
 
+    /** The leaders whose spare follower lacks entries until the deferred work is due. */
+    final GroupQueue deferringGroups;
+
+    /** For each leader whose round depends on one follower, the time at which that round is late. */
+    final GroupDeadlines roundDeadlines;
+
     final ApplyQueue applyQueue;
 
     final Budget cacheBytes;
@@ -47,16 +56,19 @@ final class RaftContext implements LinkHost {
 
     final ReturnPacer returnPacer;
     final ShardScheduler scheduler;
+    final RoundSchedule rounds;
 
     /** Continues a group whose read had to wait for a time slice. */
     final IntConsumer readResumer;
 
+    final LatencyHistogram lateRoundTimes = new LatencyHistogram();
     long repairCount;
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final NodeClock clock;
     private long lastTickMillis;
     private long nowMillis;
+    private long flushNanos;
     private long replayEndMillis;
     private long lastSnapshotId;
 
@@ -80,13 +92,16 @@ final class RaftContext implements LinkHost {
         this.settings = settings;
         this.clock = clock;
         this.scheduler = scheduler;
+        this.rounds = scheduler.getRounds();
         this.readResumer = readResumer;
         this.returnPacer = new ReturnPacer(scheduler);
         this.random = random;
         this.logStore = logStore;
         this.transport = transport;
         this.host = host;
-        this.durability = new DurabilityQueue(logStore);
+        this.durability = new DurabilityQueue(logStore, clock::getMonotonicNanos);
+        this.deferringGroups = new GroupQueue(settings.groupIdLimit());
+        this.roundDeadlines = new GroupDeadlines(settings.groupIdLimit());
         this.dirtyGroups = new GroupQueue(settings.groupIdLimit());
         this.applyQueue = new ApplyQueue(settings.groupIdLimit());
         this.cacheBytes = new Budget(settings.entryCacheBytes());
@@ -116,6 +131,19 @@ final class RaftContext implements LinkHost {
     @Override
     public long getNowMillis() {
         return nowMillis;
+    }
+
+    long getMonotonicNanos() {
+        return clock.getMonotonicNanos();
+    }
+
+    /** Returns the monotonic time at which the latest flush began. */
+    long getFlushNanos() {
+        return flushNanos;
+    }
+
+    void startFlush() {
+        flushNanos = clock.getMonotonicNanos();
     }
 
     long getWallMillis() {

@@ -69,6 +69,7 @@ final class RaftGroup implements ReplicatedLog {
     @Override
     public void requestReadIndex(ReadIndexCallback callback) {
         requireAcquiredLeader().reads.addRequest(replica.getCommitIndex(), callback);
+        shard.rounds.requestRound();
         markDirty();
     }
 

@@ -2,7 +2,7 @@ package io.twinsite.raft;
 
 import java.util.ArrayDeque;
 
-/** Holds a leader's read-index requests. The requests of one turn form a round, and rounds may overlap. */
+/** Holds a leader's read-index requests. The requests since the last round form the next, and rounds may overlap. */
 final class ReadIndexQueue {
     private record Request(long round, long readIndex, ReadIndexCallback callback) {}
 

@@ -384,7 +384,11 @@ final class Replica {
         }
         var envelope = new Envelope(groupId, historyId, term, message);
         long bootNonce = peer.getBootNonce();
-        shard.durability.runWhenDurable(() -> {
+        // An acknowledgement causes a sync only if the leader has asked for it with an urgent frame.
+        if (!(message instanceof Message.AppendAccepted)) {
+            shard.durability.expediteWrites();
+        }
+        shard.durability.runAfterDeferredSync(() -> {
             if (peer.getBootNonce() == bootNonce) {
                 peer.send(envelope);
             } else {

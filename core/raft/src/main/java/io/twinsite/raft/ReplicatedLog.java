@@ -22,7 +22,7 @@ public interface ReplicatedLog {
 
     /**
      * Calls back once a quorum has confirmed this leadership after this call, and every entry committed before this call
-     * is applied. All requests of one turn share one round trip.
+     * is applied. All requests of one round share one round trip.
      */
     void requestReadIndex(ReadIndexCallback callback);
 

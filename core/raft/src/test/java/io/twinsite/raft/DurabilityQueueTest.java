@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class DurabilityQueueTest {
     private final SimulatedLogStore store = new SimulatedLogStore();
-    private final DurabilityQueue queue = new DurabilityQueue(store);
+    private final DurabilityQueue queue = new DurabilityQueue(store, () -> 0);
     private final List<String> executedActions = new ArrayList<>();
 
     @Test

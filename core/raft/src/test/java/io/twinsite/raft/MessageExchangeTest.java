@@ -163,6 +163,7 @@ class MessageExchangeTest {
                         sequence,
                         lastHeaders.get(senderId).sequence(),
                         true,
+                        true,
                         0,
                         true)
                 .writeTo(writer);

@@ -29,6 +29,7 @@ class RaftSimulationTest {
             assertThat(eventCounts)
                     .containsKeys(
                             "read",
+                            "late round",
                             "ambiguous proposal",
                             "disk damaged",
                             "forced recovery",

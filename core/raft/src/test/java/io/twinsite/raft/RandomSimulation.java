@@ -48,6 +48,10 @@ final class RandomSimulation {
             var simulation = new RandomSimulation(seed);
             simulation.injectFaults();
             simulation.verifyLiveness();
+            if (simulation.cluster.getRunningNodes().stream()
+                    .anyMatch(node -> node.raft.getLateRoundTimes().getSumSeconds() > 0)) {
+                simulation.cluster.countEvent("late round");
+            }
             simulation.cluster.eventCounts.put("scheduled", simulation.cluster.loop.getEventCount());
             return simulation.cluster.eventCounts;
         } catch (RuntimeException | AssertionError failure) {
@@ -60,9 +64,16 @@ final class RandomSimulation {
         List<Consumer<SimulatedNode>> faults = new ArrayList<>(listFaults());
         faults.removeIf(unused -> random.nextInt(3) == 0);
         faults.add(this::restartNode);
+        // These make the shards busy, so that they defer work and have spare followers.
+        int extraRequestsPerStep = random.nextBoolean() ? 0 : random.nextInt(2 * NODE_COUNT);
         int stepsPerFault = random.nextInt(5, 40);
         while (cluster.loop.getNowMillis() < FAULT_PHASE_MILLIS) {
-            cluster.loop.advanceTime(random.nextInt(MAX_STEP_MILLIS));
+            int stepMillis = random.nextInt(MAX_STEP_MILLIS);
+            for (int index = 0; index < extraRequestsPerStep; index++) {
+                SimulatedNode node = selectNode();
+                node.scheduleTurn(random.nextInt(stepMillis + 1), () -> submitRequests(node));
+            }
+            cluster.loop.advanceTime(stepMillis);
             cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> submitRequests(node)));
             cluster.loop.advanceTime(random.nextInt(4));
             SimulatedNode node = selectNode();

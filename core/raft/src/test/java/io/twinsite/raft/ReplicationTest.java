@@ -70,7 +70,7 @@ class ReplicationTest {
 
     @Test
     void replicatesWhileLeaderSyncs() {
-        setSyncMillis(leader, 1_000);
+        leader.setSyncMillis(1_000);
 
         long value = cluster.tryProposeValue(0);
         cluster.loop.advanceTime(100);
@@ -81,12 +81,12 @@ class ReplicationTest {
 
     @Test
     void limitsBytesInFlightAndEvictsEntriesOfSlowFollower() {
-        setSyncMillis(follower, 1_000);
+        follower.setSyncMillis(1_000);
 
         cluster.commitValues(0, 2_000);
 
         assertThat(cluster.getStatus(3, 0).lastIndex()).isBetween(WINDOW_BYTES / 300L, WINDOW_BYTES / 100L);
-        setSyncMillis(follower, 1);
+        follower.setSyncMillis(1);
         cluster.waitUntilConverged();
         assertThat(leader.getLogReadCount()).isPositive();
         assertThat(cluster.getEventCount("import started")).isZero();
@@ -218,7 +218,7 @@ class ReplicationTest {
         follower.compactLogs(true);
         compactBehindStoppedFollower(List.of(0), 1_000);
         long value = cluster.getValues(1, 0).getLast();
-        setSyncMillis(follower, unsyncedMillis + 50);
+        follower.setSyncMillis(unsyncedMillis + 50);
         follower.isStagingImports = false;
         cluster.waitUntil(() -> cluster.getStatus(1, 0).followers().getLast().isReceivingSnapshot());
         cluster.loop.advanceTime(40);
@@ -228,7 +228,7 @@ class ReplicationTest {
         SimulatedNode.Disk diskAfterPowerLoss = follower.copyDiskWithoutUnsyncedWrites();
         cluster.nodes.forEach(SimulatedNode::crashProcess);
         follower.replaceDisk(diskAfterPowerLoss);
-        setSyncMillis(follower, 50);
+        follower.setSyncMillis(50);
         cluster.getNode(2).replaceDisk(SimulatedNode.Disk.createEmpty());
         cluster.nodes.forEach(SimulatedNode::startProcess);
         cluster.waitUntilConverged();
@@ -250,7 +250,7 @@ class ReplicationTest {
 
     @Test
     void doesNotStarveGroupWhileAnotherKeepsWindowFull() {
-        cluster.nodes.forEach(node -> setSyncMillis(node, 3));
+        cluster.nodes.forEach(node -> node.setSyncMillis(3));
         IntStream.range(0, 500).forEach(unused -> leader.stateMachines.get(3).proposeValue(WINDOW_BYTES));
         cluster.loop.advanceTime(20);
 
@@ -289,11 +289,6 @@ class ReplicationTest {
         }
         node.pauseProcess(45);
         loadedCluster.loop.advanceTime(50);
-    }
-
-    private static void setSyncMillis(SimulatedNode node, int syncMillis) {
-        node.minSyncMillis = syncMillis;
-        node.maxSyncMillis = syncMillis;
     }
 
     @Test

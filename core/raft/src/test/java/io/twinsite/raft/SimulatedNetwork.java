@@ -29,10 +29,19 @@ final class SimulatedNetwork {
     long byteCount;
     private final SimulatedCluster cluster;
     private final Map<Link, Long> busyUntilMillis = new HashMap<>();
+    private final Map<Link, Long> frameCounts = new HashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
 
     SimulatedNetwork(SimulatedCluster cluster) {
         this.cluster = cluster;
+    }
+
+    long getFrameCount(int senderId, int receiverId) {
+        return frameCounts.getOrDefault(new Link(senderId, receiverId), 0L);
+    }
+
+    void resetFrameCounts() {
+        frameCounts.clear();
     }
 
     void cutLink(int senderId, int receiverId) {
@@ -60,6 +69,7 @@ final class SimulatedNetwork {
 
     void sendFrame(int senderId, int receiverId, byte[] frame) {
         frameCount++;
+        frameCounts.merge(new Link(senderId, receiverId), 1L, Long::sum);
         byteCount += frame.length;
         RandomGenerator random = cluster.random;
         if (cutLinks.contains(new Link(senderId, receiverId)) || isFiltered(frame)) {

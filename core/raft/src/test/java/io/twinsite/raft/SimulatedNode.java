@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import io.twinsite.model.ShardId;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ final class SimulatedNode implements RaftHost {
     int minSyncMillis;
     int maxSyncMillis = 2;
     int minFlushMillis;
+    int syncCount;
     boolean isStagingImports = true;
     boolean isDiskFull;
 
@@ -41,6 +43,7 @@ final class SimulatedNode implements RaftHost {
     private ShardScheduler scheduler;
     private long turnMillis;
     private long minTurnMillis;
+    private long turnTimerNanos = RoundSchedule.NEVER;
 
     SimulatedNode(int nodeId, SimulatedCluster cluster) {
         this.nodeId = nodeId;
@@ -79,6 +82,7 @@ final class SimulatedNode implements RaftHost {
         stateMachines.clear();
         crashCount++;
         resumeMillis = 0;
+        turnTimerNanos = RoundSchedule.NEVER;
         isSyncing = false;
         isFlushScheduled = false;
     }
@@ -89,6 +93,15 @@ final class SimulatedNode implements RaftHost {
         for (SimulatedNode peer : cluster.getRunningNodes()) {
             peer.scheduleTurn(1, () -> peer.raft.onPeerDisconnected(nodeId));
         }
+    }
+
+    void setSyncMillis(int millis) {
+        minSyncMillis = millis;
+        maxSyncMillis = millis;
+    }
+
+    RoundSchedule getRounds() {
+        return scheduler.getRounds();
     }
 
     void serveClients(long newMinTurnMillis) {
@@ -201,6 +214,9 @@ final class SimulatedNode implements RaftHost {
 
     @Override
     public boolean canStoreEntries(int groupId, boolean isCatchUp) {
+        if (isCatchUp) {
+            cluster.countEvent("catch-up append");
+        }
         return !isDiskFull;
     }
 
@@ -230,9 +246,20 @@ final class SimulatedNode implements RaftHost {
 
     private void scheduleTick() {
         scheduleTurn(TICK_INTERVAL_MILLIS, () -> {
+            scheduler.tick();
             raft.tick();
             scheduleTick();
         });
+    }
+
+    private void startTurnTimer() {
+        long turnNanos = raft.getNextTurnNanos();
+        if (turnNanos < turnTimerNanos) {
+            turnTimerNanos = turnNanos;
+            long nowNanos = cluster.loop.getMonotonicNanos();
+            long delayMillis = Math.ceilDiv(Math.max(turnNanos, nowNanos) - nowNanos, TimeUnit.MILLISECONDS.toNanos(1));
+            scheduleTurn(delayMillis, () -> turnTimerNanos = RoundSchedule.NEVER);
+        }
     }
 
     private void endTurn() {
@@ -244,8 +271,10 @@ final class SimulatedNode implements RaftHost {
         if (scheduler.hasPendingWork()) {
             scheduleTurn(1, () -> {});
         }
+        startTurnTimer();
         if (!isSyncing && disk.logStore().needsSync()) {
             isSyncing = true;
+            syncCount++;
             long batchNumber = disk.logStore().getSubmittedBatch();
             scheduleTurn(cluster.random.nextInt(minSyncMillis, maxSyncMillis + 1), () -> {
                 isSyncing = false;

@@ -4,7 +4,9 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Keeps the ID of every applied proposal, with 0 for Raft's own entries, and checks the callback contract. */
@@ -19,6 +21,7 @@ final class SimulatedStateMachine implements StateMachine {
     private final List<Long> stagedValues = new ArrayList<>();
     private final long firstValueAfterStart;
     private final List<Runnable> durabilityCallbacks = new ArrayList<>();
+    private final Map<Long, Runnable> commitCallbacksByValue = new HashMap<>();
     private boolean isLeader;
     private boolean isImporting;
     private boolean isImportComplete;
@@ -71,11 +74,16 @@ final class SimulatedStateMachine implements StateMachine {
         return proposeValue(cluster.random.nextInt(MAX_PADDING_BYTES));
     }
 
+    void proposeValue(Runnable onCommitted) {
+        commitCallbacksByValue.put(proposeValue(), onCommitted);
+    }
+
     long proposeValue(int paddingBytes) {
         long value = cluster.createValue();
         var writer = new ByteWriter();
         writer.writeLong(value);
         writer.writeBytes(new byte[paddingBytes]);
+        node.getRounds().requestRound();
         lastProposedIndex = log.propose(writer.toByteArray());
         return value;
     }
@@ -95,6 +103,10 @@ final class SimulatedStateMachine implements StateMachine {
     }
 
     void startRead() {
+        startRead(() -> {});
+    }
+
+    void startRead(Runnable onConfirmed) {
         long expectedIndex = cluster.invariants.getCommittedValues(groupId).size();
         pendingReadCount++;
         log.requestReadIndex(isConfirmed -> {
@@ -102,6 +114,7 @@ final class SimulatedStateMachine implements StateMachine {
             requireContract(isConfirmed == isLeader, "a read is confirmed exactly while leading");
             if (isConfirmed) {
                 cluster.countEvent("read");
+                onConfirmed.run();
                 cluster.invariants.checkLinearizableRead(groupId, log.getRecoveryEpoch(), expectedIndex, values.size());
             }
         });
@@ -136,6 +149,10 @@ final class SimulatedStateMachine implements StateMachine {
         requireContract(
                 index > log.getRecoveredIndex() || values.getLast() < firstValueAfterStart,
                 "a recovered entry is older than the process");
+        Runnable onCommitted = commitCallbacksByValue.remove(values.getLast());
+        if (onCommitted != null) {
+            onCommitted.run();
+        }
         if (!node.isOnAbandonedBranch) {
             cluster.invariants.checkStateMachineSafety(groupId, log.getRecoveryEpoch(), values, values.size() - 1);
         }

@@ -23,6 +23,7 @@ public final class ShardScheduler {
 
     private final WorkQueue[] queues;
     private final Map<WorkClass, WorkQueue> queuesByClass = new EnumMap<>(WorkClass.class);
+    private final RoundSchedule rounds;
     private long averageTurnNanos;
 
     public ShardScheduler(LongSupplier monotonicClock) {
@@ -30,10 +31,20 @@ public final class ShardScheduler {
             queuesByClass.put(workClass, new WorkQueue(workClass, monotonicClock));
         }
         queues = queuesByClass.values().toArray(WorkQueue[]::new);
+        rounds = new RoundSchedule(monotonicClock);
     }
 
     public WorkQueue getQueue(WorkClass workClass) {
         return Objects.requireNonNull(queuesByClass.get(workClass));
+    }
+
+    public RoundSchedule getRounds() {
+        return rounds;
+    }
+
+    /** Updates the load by which the rounds are scheduled. Call it every 10 to 20 ms. */
+    public void tick() {
+        rounds.tick(getQueue(WorkClass.INBOUND_STREAM).getTotalItemCount());
     }
 
     /** Runs each class's tasks for the rest of its slice, and starts the next slices. Call it once per turn. */
@@ -42,6 +53,7 @@ public final class ShardScheduler {
             queue.runTasks();
             queue.renewSlice(averageTurnNanos);
         }
+        rounds.startFlush();
     }
 
     /** Records the time from a turn's first input, or from the turn that left it work, to the end of its flush. */

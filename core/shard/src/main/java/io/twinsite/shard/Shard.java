@@ -21,6 +21,7 @@ import io.twinsite.raft.Salvage;
 import io.twinsite.raft.StateMachine;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.LinkAddress;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.shard.admission.AdmissionController;
@@ -303,6 +304,7 @@ public final class Shard implements AutoCloseable {
 
     /** Advances timers. Call it every {@link #TICK_INTERVAL_MILLIS}. */
     public void tick() {
+        scheduler.tick();
         clockExchange.tick();
         clockProber.tick();
         if (getIndex() == 0) {
@@ -337,6 +339,11 @@ public final class Shard implements AutoCloseable {
     /** Returns whether another turn should follow without waiting for input. */
     public boolean hasPendingWork() {
         return scheduler.hasPendingWork() || replicator.hasPendingWork();
+    }
+
+    /** Returns the monotonic time at which a turn must run even without input, or {@link RoundSchedule#NEVER}. */
+    public long getNextTurnNanos() {
+        return raft.getNextTurnNanos();
     }
 
     public int getIndex() {

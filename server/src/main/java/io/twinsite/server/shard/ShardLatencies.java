@@ -21,6 +21,7 @@ public final class ShardLatencies {
         LOCK_DRAIN("From a lock's release or expiry until the last write of its queue is proposed."),
         SHARD_TURN("From the first input of a shard's turn to the end of its flush."),
         SHARD_WAKE_UP("From the end of a write-ahead log sync until the shard's thread handles it."),
+        LATE_ROUND("The wait of a partition's replication round that was late, and so went to the spare follower."),
         STREAM("From the commit of a sampled write until the other site's acknowledgement arrives.");
 
         private final String description;
@@ -39,6 +40,7 @@ public final class ShardLatencies {
     ShardLatencies(Shard shard) {
         histograms.put(Stage.STREAM, shard.getReplicator().getStreamLatency());
         histograms.put(Stage.ADMISSION_QUEUE, shard.getAdmission().getDelays());
+        histograms.put(Stage.LATE_ROUND, shard.getRaft().getLateRoundTimes());
         histograms.put(Stage.LOCK_DRAIN, shard.getStoreContext().getDrainTimes());
         for (Stage stage : Stage.values()) {
             histograms.computeIfAbsent(stage, _ -> new LatencyHistogram());

@@ -40,6 +40,7 @@ public final class ShardRunner implements PeerListener {
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
     private final Runnable pollTask = this::recordPoll;
+    private final Runnable timerTask = this::scheduleFlush;
     private final ShardLatencies latencies;
     private long turnStartNanos;
     private boolean isFlushScheduled;
@@ -162,6 +163,7 @@ public final class ShardRunner implements PeerListener {
         turnStartNanos = System.nanoTime();
         shard.getScheduler().recordTurn(turnStartNanos - startNanos);
         latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
+        turns.setTimer(shard.getNextTurnNanos(), timerTask);
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();

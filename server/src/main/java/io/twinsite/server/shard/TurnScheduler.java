@@ -1,7 +1,10 @@
 package io.twinsite.server.shard;
 
 import io.netty.channel.EventLoop;
+import io.twinsite.scheduler.RoundSchedule;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a shard's turns from starving its sockets and timers. An event loop polls them only when its task queue is
@@ -14,6 +17,8 @@ final class TurnScheduler {
     private final EventLoop eventLoop;
     private final Runnable turn;
     private int queuedTurnCount;
+    private @Nullable Future<?> timer;
+    private long timerNanos = RoundSchedule.NEVER;
 
     TurnScheduler(EventLoop eventLoop, Runnable turn) {
         this.eventLoop = eventLoop;
@@ -33,6 +38,21 @@ final class TurnScheduler {
         recordPoll();
         // Unlike a queued task, a scheduled one lets the loop poll its sockets first.
         var _ = eventLoop.schedule(turn, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** Replaces the timer with one that runs {@code action} at {@code deadlineNanos}, unless that is {@link RoundSchedule#NEVER}. */
+    void setTimer(long deadlineNanos, Runnable action) {
+        if (timer != null && deadlineNanos == timerNanos && !timer.isDone()) {
+            return;
+        }
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        timerNanos = deadlineNanos;
+        long nowNanos = System.nanoTime();
+        timer = deadlineNanos == RoundSchedule.NEVER
+                ? null
+                : eventLoop.schedule(action, Math.max(deadlineNanos, nowNanos) - nowNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Notes that the loop will poll before the next turn. */

@@ -17,6 +17,7 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.partition.state.Table;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.storage.CorruptionException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's newest state during one leadership: the committed state plus the effects that are not yet committed.
  *
- * <p>Changes accumulate in an open entry, which is proposed at the end of the turn and commits atomically.
+ * <p>Changes accumulate in an open entry, which commits atomically. It is proposed in the shard's next round if somebody
+ * waits for its commit, and otherwise with the shard's deferred work. See {@link RoundSchedule}.
  */
 public final class LeaderState {
     /** The approximate heap that an unanswered request retains besides its body. */
@@ -39,6 +41,7 @@ public final class LeaderState {
     private final AppliedState committed;
     private final ShardContext context;
     private final ReplicatedLog log;
+    private final RoundSchedule rounds;
     private final ProposalQueue proposals;
     private final Overlay overlay;
     private final LeaderClock clock;
@@ -46,16 +49,19 @@ public final class LeaderState {
     private final PartitionHeader proposedHeader = new PartitionHeader();
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private final Runnable proposeAction = this::proposeOpenEntry;
+    private final Runnable deferredProposeAction = this::proposeDeferredEntry;
     private @Nullable PendingEntry openEntry;
     private Consumer<Effect> effectListener = _ -> {};
     private int activeRequestCount;
     private boolean isProposalSuspended;
+    private boolean isDeferredProposalQueued;
     private boolean isClosed;
 
     private static final class PendingEntry {
         final List<Effect> effects = new ArrayList<>(2);
         final List<CommitListener> listeners = new ArrayList<>(2);
         long sizeBytes;
+        boolean isUrgent;
         byte[] payload = NO_PAYLOAD;
     }
 
@@ -63,6 +69,7 @@ public final class LeaderState {
         this.committed = committed;
         this.context = committed.getContext();
         this.log = log;
+        this.rounds = context.getScheduler().getRounds();
         this.proposals = new ProposalQueue(log, context.getSettings().entryFragmentBytes());
         this.overlay = new Overlay(committed.getPartition(), committed.getStorage());
         this.clock = new LeaderClock(this, committed.getClock().getOffsetNanos());
@@ -241,6 +248,18 @@ public final class LeaderState {
 
     /** Calls {@code listener} when all changes made so far are committed, which may be at once. */
     public void addCommitListener(CommitListener listener) {
+        if (openEntry != null) {
+            rounds.requestRound();
+            if (!openEntry.isUrgent) {
+                openEntry.isUrgent = true;
+                context.runInRound(proposeAction);
+            }
+        }
+        addDeferrableCommitListener(listener);
+    }
+
+    /** Like {@link #addCommitListener}, but lets a busy shard defer the proposal. */
+    public void addDeferrableCommitListener(CommitListener listener) {
         var entry = openEntry != null ? openEntry : proposedEntries.peekLast();
         if (entry == null) {
             listener.onCommitted();
@@ -254,7 +273,7 @@ public final class LeaderState {
     public void chargeCopiedContent(int sizeBytes) {
         var limits = context.getResourceLimits();
         limits.addPendingWinnerBytes(sizeBytes);
-        addCommitListener(CommitListener.ofEitherOutcome(() -> limits.addPendingWinnerBytes(-sizeBytes)));
+        addDeferrableCommitListener(CommitListener.ofEitherOutcome(() -> limits.addPendingWinnerBytes(-sizeBytes)));
     }
 
     /** Runs {@code action} after {@code delayNanos}, unless the leadership has ended by then. */
@@ -348,14 +367,23 @@ public final class LeaderState {
                 throw new IllegalStateException("leadership has ended: partition=" + committed.getPartition());
             }
             openEntry = new PendingEntry();
-            context.runAtFlush(proposeAction);
+            if (!isDeferredProposalQueued) {
+                isDeferredProposalQueued = true;
+                context.runDeferred(deferredProposeAction);
+            }
         }
         return openEntry;
     }
 
     private void chargeBytes(PendingEntry entry, int sizeBytes) {
         entry.sizeBytes += sizeBytes;
+        rounds.recordDeferredBytes(entry.isUrgent ? 0 : sizeBytes);
         context.getResourceLimits().addPendingBytes(sizeBytes);
+    }
+
+    private void proposeDeferredEntry() {
+        isDeferredProposalQueued = false;
+        proposeOpenEntry();
     }
 
     private void proposeOpenEntry() {

@@ -86,7 +86,12 @@ public final class Replies {
 
     /** Answers a request whose effects are in the open entry. */
     public void sendAfterCommit(Consumer<Response> callback, Response response) {
-        state.addCommitListener(new CommitReply(callback, response));
+        var reply = new CommitReply(callback, response);
+        if (response instanceof Response.Written written && written.imported()) {
+            state.addDeferrableCommitListener(reply);
+        } else {
+            state.addCommitListener(reply);
+        }
     }
 
     /** Requests a read-index, and charges the wait to the shard's memory budget. */

@@ -9,6 +9,7 @@ import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.feed.ChangeRings;
 import io.twinsite.raft.flow.Budget;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
@@ -54,6 +55,8 @@ public final class ShardContext {
     private final ShardScheduler scheduler;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> roundActions = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
 
     /** {@code mutationListener} receives each led partition whose outbound stream has new committed mutations. */
     public ShardContext(
@@ -91,12 +94,33 @@ public final class ShardContext {
         backlogBudget.checkIfDue(clock.getMonotonicNanos());
     }
 
-    /** Ends a turn: runs the waiting tasks, then lets each changed partition propose one entry. Call it before Raft's flush. */
+    /** Ends a turn: runs the waiting tasks, then in a round lets partitions propose. Call it before Raft's flush. */
     public void flush() {
         scheduler.runTasks();
-        while (!flushActions.isEmpty()) {
-            flushActions.remove().run();
+        RoundSchedule rounds = scheduler.getRounds();
+        if (rounds.isRoundDue()) {
+            runActions(roundActions);
         }
+        if (rounds.isDeferredWorkDue() || !rounds.isBusy()) {
+            runActions(deferredActions);
+        }
+        runActions(flushActions);
+    }
+
+    private static void runActions(ArrayDeque<Runnable> actions) {
+        while (!actions.isEmpty()) {
+            actions.remove().run();
+        }
+    }
+
+    /** Runs {@code action} in the next round, which {@link RoundSchedule#requestRound} must request. */
+    public void runInRound(Runnable action) {
+        roundActions.add(action);
+    }
+
+    /** Runs {@code action} with the deferred work, or at the end of this turn if the shard is idle. */
+    public void runDeferred(Runnable action) {
+        deferredActions.add(action);
     }
 
     public FollowerPriority getFollowerPriority() {

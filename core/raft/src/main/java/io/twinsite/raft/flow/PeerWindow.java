@@ -18,6 +18,11 @@ public final class PeerWindow {
         return waiters.isEmpty() || isResumingWaiter ? capacityBytes - inflightBytes : 0;
     }
 
+    /** Returns whether deferred acknowledgements would leave enough of the window for the entries that follow. */
+    public boolean isMostlyFree() {
+        return inflightBytes < capacityBytes / 4;
+    }
+
     public void acquire(int byteCount) {
         inflightBytes += byteCount;
         // A resumed group gets one append, and then queues again.

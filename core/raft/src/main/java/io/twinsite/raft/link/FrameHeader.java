@@ -12,6 +12,7 @@ import io.twinsite.model.MalformedDataException;
  * @param receiverNonce the boot nonce of the process that the body is for, or 0 if none is known
  * @param sequence increases by one per frame, so that the receiver notices a loss
  * @param echoedSequence the highest sequence received from that process
+ * @param isUrgent whether the receiver should sync and acknowledge at once the entries that it has received
  */
 public record FrameHeader(
         long senderNonce,
@@ -19,9 +20,10 @@ public record FrameHeader(
         long sequence,
         long echoedSequence,
         boolean isLeadershipEligible,
+        boolean isUrgent,
         int fragmentOffset,
         boolean isLastFragment) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     public boolean hasWholeBody() {
         return fragmentOffset == 0 && isLastFragment;
@@ -34,6 +36,7 @@ public record FrameHeader(
         writer.writeVarLong(sequence);
         writer.writeVarLong(echoedSequence);
         writer.writeBoolean(isLeadershipEligible);
+        writer.writeBoolean(isUrgent);
         writer.writeVarLong(fragmentOffset);
         writer.writeBoolean(isLastFragment);
     }
@@ -49,6 +52,7 @@ public record FrameHeader(
                 reader.readLong(),
                 reader.readCounter(),
                 reader.readCounter(),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readVarInt(),
                 reader.readBoolean());

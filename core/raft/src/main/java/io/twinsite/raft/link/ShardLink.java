@@ -25,6 +25,8 @@ public final class ShardLink {
     private long nextHeartbeatMillis;
     private boolean isReachable;
     private boolean isLeadershipEligible;
+    private boolean isFrameDue;
+    private boolean isFrameUrgent;
 
     public ShardLink(int nodeId, int shardIndex, LinkSettings settings, LinkHost shard) {
         this.settings = settings;
@@ -47,9 +49,20 @@ public final class ShardLink {
         return bootNonce;
     }
 
-    /** Returns the writer to which the next frame's messages are appended. */
+    /** Returns the writer to which the next frame's messages are appended. They wait for {@link #expediteBody}. */
     public ByteWriter getBodyWriter() {
         return bodyWriter;
+    }
+
+    /** Makes this turn send the messages so far. */
+    public void expediteBody() {
+        isFrameDue |= bodyWriter.getSize() > 0;
+    }
+
+    /** Makes this turn send a frame with {@link FrameHeader#isUrgent}. */
+    public void requestUrgentFrame() {
+        isFrameDue = true;
+        isFrameUrgent = true;
     }
 
     /** Tells the remote shard that it missed a message. */
@@ -97,15 +110,17 @@ public final class ShardLink {
     }
 
     public void flush(boolean isHeartbeatEnabled) {
-        int bodyBytes = bodyWriter.getSize();
-        if (bodyBytes == 0 && (!isHeartbeatEnabled || shard.getNowMillis() < nextHeartbeatMillis)) {
+        if (!isFrameDue && (!isHeartbeatEnabled || shard.getNowMillis() < nextHeartbeatMillis)) {
             return;
         }
         nextHeartbeatMillis = shard.getNowMillis() + settings.heartbeatIntervalMillis();
+        int bodyBytes = bodyWriter.getSize();
         splitter.startPayload(bodyBytes);
         do {
             sendFragment();
         } while (splitter.selectNextFragment());
+        isFrameDue = false;
+        isFrameUrgent = false;
         bodyWriter.clear();
         if (bodyBytes > MAX_RETAINED_BUFFER_BYTES) {
             bodyWriter = new ByteWriter();
@@ -122,6 +137,7 @@ public final class ShardLink {
                         sentSequence,
                         receivedSequence,
                         shard.acceptsLeadership(),
+                        isFrameUrgent,
                         splitter.getOffset(),
                         splitter.isLastFragment())
                 .writeTo(frame);

@@ -4,6 +4,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.ShardEnvironment;
 import io.twinsite.shard.health.HealthStatus;
@@ -52,6 +53,7 @@ public final class NodeProcess {
     private final List<ShardThread> threads = new ArrayList<>();
     private final List<Runnable> pausedSteps = new ArrayList<>();
     private final boolean[] isFlushScheduled;
+    private final long[] turnTimerNanos;
     private final long startNanos;
     private final int shardCount;
     private Duration syncDelay = Duration.ZERO;
@@ -77,6 +79,8 @@ public final class NodeProcess {
         dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
         leaders = new LeaderDirectory(node.getId().site(), settings.partitionCount());
         isFlushScheduled = new boolean[shardCount];
+        turnTimerNanos = new long[shardCount];
+        Arrays.fill(turnTimerNanos, RoundSchedule.NEVER);
         var clock = new SimulatedClock(
                 scheduler,
                 node,
@@ -307,8 +311,26 @@ public final class NodeProcess {
         threads.get(shard.getIndex()).endTurn();
         if (shard.hasPendingWork()) {
             scheduleFlush(shard);
+        } else {
+            startTurnTimer(shard);
         }
         startCommit();
+    }
+
+    private void startTurnTimer(Shard shard) {
+        int shardIndex = shard.getIndex();
+        long turnNanos = shard.getNextTurnNanos();
+        if (turnNanos >= turnTimerNanos[shardIndex]) {
+            return;
+        }
+        turnTimerNanos[shardIndex] = turnNanos;
+        long nowNanos = threads.get(shardIndex).getMonotonicNanos();
+        scheduler.scheduleAfter(Math.max(turnNanos, nowNanos) - nowNanos, () -> {
+            if (turnTimerNanos[shardIndex] == turnNanos) {
+                turnTimerNanos[shardIndex] = RoundSchedule.NEVER;
+                queueInput(shardIndex, 0, _ -> {});
+            }
+        });
     }
 
     private void startCommit() {
