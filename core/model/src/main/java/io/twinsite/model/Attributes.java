@@ -45,6 +45,10 @@ public final class Attributes {
         return encoded.length == 0 ? EMPTY : new Attributes(encoded);
     }
 
+    static Attributes copyOf(byte[] buffer, int offset, int length) {
+        return length == 0 ? EMPTY : new Attributes(Arrays.copyOfRange(buffer, offset, offset + length));
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeBytes(getEncoding());
     }
@@ -171,7 +175,7 @@ public final class Attributes {
         return reader.getPosition();
     }
 
-    private byte[] getEncoding() {
+    byte[] getEncoding() {
         if (isInherited()) {
             throw new IllegalStateException("inherited attributes must be read from storage before their use");
         }

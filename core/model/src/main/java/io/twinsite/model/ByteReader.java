@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 public final class ByteReader {
     private static final byte[] NO_BYTES = {};
 
-    private final byte[] buffer;
-    private final int limit;
+    private byte[] buffer;
+    private int limit;
     private int position;
 
     public ByteReader(byte[] buffer) {
@@ -21,6 +21,17 @@ public final class ByteReader {
         this.buffer = buffer;
         this.position = offset;
         this.limit = offset + length;
+    }
+
+    /** Reuses this reader for another range. */
+    public ByteReader wrap(byte[] newBuffer, int offset, int length) {
+        // Storing a reference in a long-lived object costs a write barrier.
+        if (buffer != newBuffer) {
+            buffer = newBuffer;
+        }
+        position = offset;
+        limit = offset + length;
+        return this;
     }
 
     /** Returns the next byte as an unsigned value. */
@@ -41,6 +52,10 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
+        return position < limit && buffer[position] >= 0 ? buffer[position++] : readLongVarint();
+    }
+
+    private long readLongVarint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int nextByte = readByte();

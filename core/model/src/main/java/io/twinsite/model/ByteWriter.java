@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Appends big-endian integers, LEB128 varints and byte strings to a growable, reusable array. */
 public final class ByteWriter {
@@ -65,8 +66,12 @@ public final class ByteWriter {
 
     /** Writes {@code bytes} with a varint length prefix. */
     public void writeBytes(byte[] bytes) {
-        writeVarLong(bytes.length);
-        writeRaw(bytes, 0, bytes.length);
+        writeBytes(bytes, 0, bytes.length);
+    }
+
+    public void writeBytes(byte[] bytes, int offset, int length) {
+        writeVarLong(length);
+        writeRaw(bytes, offset, length);
     }
 
     public void writeLongs(List<Long> values) {
@@ -103,7 +108,18 @@ public final class ByteWriter {
         size -= byteCount;
     }
 
+    /** Keeps only the first {@code byteCount} bytes. */
+    public void truncateTo(int byteCount) {
+        size = Objects.checkIndex(byteCount, size + 1);
+    }
+
     public void clear() {
+        size = 0;
+    }
+
+    /** Like {@link #clear}, for a buffer that returns to a pool. No view may read its bytes afterwards. */
+    public void release() {
+        ReleasedBytes.overwriteRange(buffer, 0, size);
         size = 0;
     }
 

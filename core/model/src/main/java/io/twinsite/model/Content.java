@@ -28,22 +28,12 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
         return new Content(flags, RAW, body, Attributes.EMPTY);
     }
 
-    // The SDKs set only the top byte of flags, so the byte-reversed value is a one-byte varint.
     public static Content readFrom(ByteReader reader) {
-        int flags = Integer.reverseBytes((int) reader.readVarLong());
-        return new Content(flags, reader.readVarInt(), reader.readBytes(), Attributes.readFrom(reader));
+        return new ContentView().wrap(reader).decodeContent();
     }
 
     public void writeTo(ByteWriter writer) {
-        writeWithBody(body, writer);
-    }
-
-    /** Writes this content with {@code newBody} in place of its body. */
-    public void writeWithBody(byte[] newBody, ByteWriter writer) {
-        writer.writeVarLong(Integer.toUnsignedLong(Integer.reverseBytes(flags)));
-        writer.writeVarLong(encoding);
-        writer.writeBytes(newBody);
-        userAttributes.writeTo(writer);
+        new ContentView().wrap(this).writeTo(writer);
     }
 
     public Content withBody(byte[] newBody) {

@@ -52,22 +52,11 @@ public record DocumentMetadata(
                 state == LIVE_WITH_INHERITED_ATTRIBUTES ? Attributes.INHERITED : attributes);
     }
 
-    /** Advances {@code reader} as {@link #readFrom} does, without copying the attributes. */
-    public static void skipEncoding(ByteReader reader) {
-        VersionVector.readFrom(reader);
-        Site.fromId(reader.readByte());
-        reader.readVarLong();
-        readState(reader);
-        reader.readVarLong();
-        reader.readVarLong();
-        reader.skipBytes(reader.readVarInt());
-    }
-
     public void writeTo(ByteWriter writer) {
         vector.writeTo(writer);
         writer.writeByte(version.site().getId());
         writer.writeVarLong(version.timestamp() - vector.getEntry(version.site()));
-        writer.writeByte(inheritsAttributes() ? LIVE_WITH_INHERITED_ATTRIBUTES : deleted ? DELETED : LIVE);
+        writer.writeByte(encodeState(deleted, inheritsAttributes()));
         writer.writeVarLong(cas - version.timestamp());
         writer.writeVarLong(changeSequence);
         (inheritsAttributes() ? Attributes.EMPTY : localAttributes).writeTo(writer);
@@ -84,6 +73,10 @@ public record DocumentMetadata(
     /** Returns a copy with the local attributes of {@code previous}, which is null if the key was absent. */
     public DocumentMetadata withAttributesOf(@Nullable DocumentMetadata previous) {
         return withLocalAttributes(previous == null ? Attributes.EMPTY : previous.localAttributes);
+    }
+
+    static int encodeState(boolean isDeleted, boolean inheritsAttributes) {
+        return inheritsAttributes ? LIVE_WITH_INHERITED_ATTRIBUTES : isDeleted ? DELETED : LIVE;
     }
 
     static int readState(ByteReader reader) {

@@ -2,22 +2,26 @@ package io.twinsite.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.zip.CRC32;
 
 /** A document key of 1 to 250 bytes, ordered as unsigned bytes. */
 public final class Key implements Comparable<Key> {
     private final byte[] bytes;
     private final int checksum;
+    private final int scanHash;
 
     public Key(byte[] bytes) {
-        if (bytes.length == 0 || bytes.length > Limits.MAX_KEY_BYTES) {
-            throw new MalformedDataException("key length must be in [1, limit]: key_bytes=%d, limit=%d"
-                    .formatted(bytes.length, Limits.MAX_KEY_BYTES));
-        }
-        var crc = new CRC32();
-        crc.update(bytes);
         this.bytes = bytes;
-        this.checksum = (int) crc.getValue();
+        this.checksum = Checksums.computeCrc32(bytes, 0, requireValidLength(bytes.length));
+        this.scanHash = Checksums.computeCrc32c(bytes, 0, bytes.length);
+    }
+
+    /** Returns {@code length}, or throws {@link MalformedDataException} if no key has it. */
+    public static int requireValidLength(int length) {
+        if (length == 0 || length > Limits.MAX_KEY_BYTES) {
+            throw new MalformedDataException(
+                    "key length must be in [1, limit]: key_bytes=%d, limit=%d".formatted(length, Limits.MAX_KEY_BYTES));
+        }
+        return length;
     }
 
     public static Key of(String text) {
@@ -34,6 +38,11 @@ public final class Key implements Comparable<Key> {
 
     public byte[] getBytes() {
         return bytes;
+    }
+
+    /** Returns the CRC32C of the key, from which its position in a scan derives. */
+    public int getScanHash() {
+        return scanHash;
     }
 
     /** Returns the partition that the Couchbase SDKs compute for this key. */

@@ -99,7 +99,7 @@ public record Mutation(
     }
 
     /** Writes the encoding of the result of {@link #ofWrite}, without decoding {@code document}. */
-    public static void encodeWrite(long sequence, EncodedDocument document, long createdMillis, ByteWriter writer) {
+    public static void encodeWrite(long sequence, RecordView document, long createdMillis, ByteWriter writer) {
         writer.writeVarLong(sequence);
         writer.writeByte(getWriteKind(document.isDeleted()).getCode());
         document.writeReplicatedFields(writer);
@@ -147,8 +147,8 @@ public record Mutation(
     }
 
     /** Returns the {@link #getSizeBytes()} of the result of {@link #ofWrite}. */
-    public static int getSizeBytes(EncodedDocument document) {
-        return METADATA_BYTES + document.getKey().getBytes().length + document.getContentBytes();
+    public static int getSizeBytes(RecordView document) {
+        return METADATA_BYTES + document.getKeyLength() + document.getContent().getSizeBytes();
     }
 
     private static Kind getWriteKind(boolean isDeleted) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,36 +68,6 @@ class EncodingTest {
         assertCodec(new Document(KEY, metadata, CONTENT), Document::writeTo, Document::readFrom);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void copiesEncodedDocumentAsItsDecodedFormWouldEncode(boolean isDeleted) {
-        var vector = new VersionVector(7, 8);
-        var metadata = new DocumentMetadata(VERSION, vector, isDeleted, VERSION.timestamp() + 3, 11, ATTRIBUTES);
-        var document = new Document(KEY, metadata, CONTENT);
-        var mutation = Mutation.ofWrite(9, document, 5);
-        var view = new EncodedDocument();
-
-        view.wrapDocument(new ByteReader(encodeBytes(document::writeTo)));
-
-        assertThat(encodeBytes(writer -> Mutation.encodeWrite(9, view, 5, writer)))
-                .isEqualTo(encodeBytes(mutation::writeTo));
-        assertThat(Mutation.getSizeBytes(view)).isEqualTo(mutation.getSizeBytes());
-        assertThat(encodeBytes(view::writeWithoutBody))
-                .isEqualTo(encodeBytes(new Document(KEY, metadata, CONTENT.withBody(new byte[0]))::writeTo));
-        assertThat(new Version(view.getTimestamp(), view.getSite())).isEqualTo(VERSION);
-        assertThat(view.getCas()).isEqualTo(metadata.cas());
-        assertThat(view.getChangeSequence()).isEqualTo(11);
-        assertCodec(document, Document::writeTo, reader -> {
-            view.wrapDocument(reader);
-            return view.decodeDocument();
-        });
-        assertCodec(document, Document::writeTo, reader -> {
-            Key key = Key.readFrom(reader);
-            DocumentMetadata.skipEncoding(reader);
-            return new Document(key, metadata, Content.readFrom(reader));
-        });
-    }
-
     @Test
     void refusesLengthBeyondInputBeforeAllocating() {
         var writer = new ByteWriter();
@@ -106,12 +75,6 @@ class EncodingTest {
 
         assertThatThrownBy(new ByteReader(writer.toByteArray())::readBytes).isInstanceOf(MalformedDataException.class);
         assertThatThrownBy(new ByteReader(writer.toByteArray())::readLongs).isInstanceOf(MalformedDataException.class);
-    }
-
-    private static byte[] encodeBytes(Consumer<ByteWriter> encoder) {
-        var writer = new ByteWriter();
-        encoder.accept(writer);
-        return writer.toByteArray();
     }
 
     /** Asserts that {@code value} survives a round trip, and that every truncated encoding is refused. */

@@ -10,6 +10,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.api.WriteEvidence;
+import io.twinsite.partition.migration.ReleasedEntries;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
@@ -356,7 +357,7 @@ public final class Partition implements StateMachine {
         if (entry != null) {
             // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
             state.getClock().addProcessUptime(log.getRecoveredIndex());
-            state.applyEntry(index, entry, null);
+            state.applyEntry(index, ReleasedEntries.convertEntry(state.getPartition(), entry));
         }
     }
 

@@ -4,8 +4,8 @@ import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ public interface DocumentTable {
     void putMetadata(Key key, DocumentMetadata metadata);
 
     /** Like {@link #putDocument}, or like {@link #putMetadata} if {@code document} has no content. */
-    default void putEncoded(EncodedDocument document) {
+    default void putEncoded(RecordView document) {
         if (document.hasContent()) {
             putDocument(document.decodeDocument());
         } else {

@@ -1,7 +1,7 @@
 package io.twinsite.storage;
 
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.RecordView;
 import java.util.List;
 
 /**
@@ -13,7 +13,7 @@ public interface MutationLog {
     void appendMutation(Mutation mutation);
 
     /** Like {@link #appendMutation} with the result of {@link Mutation#ofWrite}. */
-    void appendWrite(long sequence, EncodedDocument document, long createdMillis);
+    void appendWrite(long sequence, RecordView document, long createdMillis);
 
     /**
      * Returns consecutive entries from {@code max(fromSequence, getFirstSequence())}, ending with the one that brings

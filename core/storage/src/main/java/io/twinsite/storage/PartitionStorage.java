@@ -17,6 +17,9 @@ public interface PartitionStorage {
     /** The number of record tables. */
     int TABLE_COUNT = 16;
 
+    /** Returns the partition, which every record of {@link #getDocuments} holds. */
+    int getPartition();
+
     DocumentTable getDocuments();
 
     MutationLog getMutationLog();

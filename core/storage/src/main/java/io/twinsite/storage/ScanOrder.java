@@ -1,8 +1,8 @@
 package io.twinsite.storage;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import java.util.Comparator;
-import java.util.zip.CRC32C;
 
 /** The order of document scans, identical on every replica: by a 32-bit hash of the key, its position, then by key. */
 public final class ScanOrder {
@@ -12,7 +12,7 @@ public final class ScanOrder {
     public static final long END = 1L << Integer.SIZE;
 
     public static final Comparator<Key> KEY_COMPARATOR =
-            Comparator.comparingLong(ScanOrder::getPosition).thenComparing(Comparator.naturalOrder());
+            Comparator.<Key>comparingLong(ScanOrder::getPosition).thenComparing(Comparator.naturalOrder());
 
     private static final int FIBONACCI_MULTIPLIER = 0x9E3779B1;
 
@@ -20,9 +20,15 @@ public final class ScanOrder {
 
     /** Returns a uniformly distributed value in [START, END). The function is part of the disk format. */
     public static long getPosition(Key key) {
-        var crc = new CRC32C();
-        crc.update(key.getBytes());
+        return toPosition(key.getScanHash());
+    }
+
+    public static long getPosition(RecordView record) {
+        return toPosition(record.getKeyScanHash());
+    }
+
+    private static long toPosition(int scanHash) {
         // A CRC is linear; the multiplication spreads similar keys over the high bits.
-        return Integer.toUnsignedLong((int) crc.getValue() * FIBONACCI_MULTIPLIER);
+        return Integer.toUnsignedLong(scanHash * FIBONACCI_MULTIPLIER);
     }
 }

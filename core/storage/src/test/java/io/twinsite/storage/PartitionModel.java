@@ -6,11 +6,13 @@ import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.RecordView;
+import io.twinsite.model.RecordWriter;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -35,6 +37,7 @@ public final class PartitionModel {
     private final TreeMap<Long, Mutation> mutations = new TreeMap<>();
     private final TreeMap<String, String> records = new TreeMap<>();
     private boolean isSizeEstimated;
+    private int partition;
     private long lastSequence;
     private long appliedIndex;
 
@@ -52,20 +55,15 @@ public final class PartitionModel {
     }
 
     /** Returns a view of {@code document}, or of its key and metadata, in the middle of a buffer. */
-    public static EncodedDocument encodeDocument(Document document, boolean includesContent) {
+    public static RecordView encodeDocument(int partition, Document document, boolean includesContent) {
         var writer = new ByteWriter();
         writer.writeInt(-1);
-        document.writeTo(writer);
+        var content = includesContent ? new ContentView().wrap(document.content()) : null;
+        RecordWriter.writeRecord(writer, partition, document.key(), document.metadata(), content);
         writer.writeInt(-1);
         var reader = new ByteReader(writer.toByteArray());
         reader.readInt();
-        var view = new EncodedDocument();
-        if (includesContent) {
-            view.wrapDocument(reader);
-        } else {
-            view.wrapMetadata(reader);
-        }
-        return view;
+        return new RecordView().wrap(reader);
     }
 
     public static List<Document> scanAllPages(LongFunction<DocumentPage> pageReader) {
@@ -95,6 +93,7 @@ public final class PartitionModel {
     }
 
     public void applyEntries(PartitionStorage storage, RandomGenerator random, int entryCount) {
+        partition = storage.getPartition();
         storage.setHeaderEncoder(this::encodeHeader);
         for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
             var key = Key.of("pallet-" + random.nextInt(KEY_COUNT));
@@ -162,7 +161,7 @@ public final class PartitionModel {
             }
             case 1, 2 -> {
                 if (isAppliedAsBytes(document)) {
-                    table.putEncoded(encodeDocument(document, false));
+                    table.putEncoded(encodeDocument(partition, document, false));
                 } else {
                     table.putMetadata(key, document.metadata());
                 }
@@ -186,9 +185,9 @@ public final class PartitionModel {
                 document.key(), document.metadata().withLocalAttributes(Attributes.INHERITED), document.content());
     }
 
-    private static void putDocument(DocumentTable table, Document document) {
+    private void putDocument(DocumentTable table, Document document) {
         if (isAppliedAsBytes(document)) {
-            table.putEncoded(encodeDocument(document, true));
+            table.putEncoded(encodeDocument(partition, document, true));
         } else {
             table.putDocument(document);
         }
@@ -233,7 +232,7 @@ public final class PartitionModel {
             default -> {
                 lastSequence = mutations.isEmpty() && random.nextBoolean() ? random.nextLong(1, 600) : lastSequence + 1;
                 if (isAppliedAsBytes(document)) {
-                    log.appendWrite(lastSequence, encodeDocument(document, true), 1);
+                    log.appendWrite(lastSequence, encodeDocument(partition, document, true), 1);
                 } else {
                     log.appendMutation(createMutation(lastSequence, document));
                 }

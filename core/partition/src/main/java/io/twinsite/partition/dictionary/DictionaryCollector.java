@@ -1,6 +1,9 @@
 package io.twinsite.partition.dictionary;
 
+import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.partition.proposal.BatchTask;
+import io.twinsite.partition.proposal.EffectListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.Effect;
@@ -54,7 +57,7 @@ public final class DictionaryCollector {
         this.context = state.getContext();
         this.dictionaries = dictionaries;
         this.pauseStartNanos = context.getMonotonicNanos();
-        state.setEffectListener(this::markEffect);
+        state.setEffectListener(new ReferenceMarker());
     }
 
     /** Sweeps after a scan, or starts a scan that is due. */
@@ -106,15 +109,31 @@ public final class DictionaryCollector {
         ids.forEach(dictionaries::removeDictionary);
     }
 
-    private void markEffect(Effect effect) {
-        if (unmarkedIds.isEmpty() && removedIds.isEmpty()) {
-            return;
-        }
-        Predicate<Long> isReferenced = DictionaryReferences.ofEffect(effect);
+    private boolean isCollecting() {
+        return !unmarkedIds.isEmpty() || !removedIds.isEmpty();
+    }
+
+    private void markNewReferences(Predicate<Long> isReferenced) {
         unmarkedIds.removeIf(isReferenced);
         for (long id : removedIds.stream().filter(isReferenced).toList()) {
             removedIds.remove(id);
             dictionaries.storeDictionary(state.getBodyDecoder().loadDictionary(id));
+        }
+    }
+
+    private final class ReferenceMarker implements EffectListener {
+        @Override
+        public void onEffect(Effect effect) {
+            if (isCollecting()) {
+                markNewReferences(DictionaryReferences.ofEffect(effect));
+            }
+        }
+
+        @Override
+        public void onContent(ContentView content) {
+            if (isCollecting() && content.getEncoding() != Content.RAW) {
+                markNewReferences(DictionaryReferences.ofContent(content.decodeContent()));
+            }
         }
     }
 

@@ -15,13 +15,10 @@ final class DictionaryReferences {
 
     static Predicate<Long> ofEffect(Effect effect) {
         return switch (effect) {
-            case Effect.LocalWrite write -> ofContent(write.document().content());
-            case Effect.ReplicatedWrite write -> ofContent(write.document().content());
             case Effect.AppendMutation append -> ofContent(append.mutation().content());
             case Effect.ReplaceMutation replace -> ofContent(replace.mutation().content());
             case Effect.SetRecord set ->
                 set.value() == null || set.tableId() == Table.DICTIONARIES.getId() ? _ -> false : ofRecord(set.value());
-            case Effect.PutMetadata _, Effect.RemoveDocument _, Effect.LoseContent _ -> _ -> false;
         };
     }
 

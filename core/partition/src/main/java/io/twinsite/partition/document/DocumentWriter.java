@@ -2,7 +2,7 @@ package io.twinsite.partition.document;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
-import io.twinsite.model.Document;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
@@ -10,7 +10,7 @@ import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
-import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +30,7 @@ public final class DocumentWriter {
     private final LeaderState state;
     private final BooleanSupplier mayHaveLostCasValues;
     private final RestoreGap restoreGap;
+    private final ContentView emptyContent = new ContentView();
 
     /** Reading user attributes reads the body too, which consecutive imports of one document must not repeat. */
     private @Nullable AttributeSize lastAttributeSize;
@@ -73,16 +74,19 @@ public final class DocumentWriter {
 
     /** Returns at least the stored size of the body and the user attributes. Reads no record. */
     int estimateContentBytes(Key key, DocumentMetadata current) {
-        return isCommitted(current)
-                ? getCommittedDocuments().estimateSizeBytes(key)
-                : state.getContent(key).getSizeBytes();
+        var pendingContent = isCommitted(current) ? null : state.findPendingContent(key);
+        return pendingContent == null ? getCommittedDocuments().estimateSizeBytes(key) : pendingContent.getSizeBytes();
     }
 
     int getUserAttributeBytes(Key key, DocumentMetadata current) {
+        var pendingContent = state.findPendingContent(key);
+        if (pendingContent != null) {
+            return pendingContent.getUserAttributeBytes();
+        }
         var size = findAttributeSize(key, current);
         if (size == null) {
-            var document = isCommitted(current) ? getCommittedDocuments().getDocumentWithoutBody(key) : null;
-            var content = document == null ? state.getContent(key) : document.content();
+            var document = getCommittedDocuments().getDocumentWithoutBody(key);
+            var content = document == null ? Content.EMPTY : document.content();
             size = new AttributeSize(
                     key, current.version(), content.userAttributes().getSizeBytes());
             lastAttributeSize = size;
@@ -170,21 +174,35 @@ public final class DocumentWriter {
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
     DocumentMetadata writeLocal(
             Key key, DocumentMetadata current, Version version, @Nullable Content content, Attributes localAttributes) {
-        var document =
-                createDocument(key, current, version, current.vector().withVersion(version), content, localAttributes);
-        restoreGap.recordLocalWrite(document.metadata());
-        long sequence = state.incrementSequence(HeaderField.LAST_SEQUENCE);
-        state.addEffect(
-                new Effect.LocalWrite(document, sequence, state.getClock().stampMutation()));
-        return document.metadata();
+        return writeLocalView(key, current, version, viewContent(content), localAttributes);
+    }
+
+    /** Like {@link #writeLocal}. The body is copied once, into the entry. */
+    DocumentMetadata writeLocalView(
+            Key key,
+            DocumentMetadata current,
+            Version version,
+            @Nullable ContentView content,
+            Attributes localAttributes) {
+        var metadata = createMetadata(
+                current, version, current.vector().withVersion(version), content == null, localAttributes);
+        restoreGap.recordLocalWrite(metadata);
+        state.addLocalWrite(key, metadata, content == null ? emptyContent : content);
+        return metadata;
     }
 
     /** Stores a write from the other site. Null {@code content} writes a tombstone. */
     public void writeReplicated(
             Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable Content content) {
+        writeReplicatedView(key, current, version, vector, viewContent(content));
+    }
+
+    /** Like {@link #writeReplicated}. The body is copied once, into the entry, with its checksum if it has one. */
+    public void writeReplicatedView(
+            Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable ContentView content) {
         restoreGap.recordReplicatedWrite(version, vector);
-        state.addEffect(new Effect.ReplicatedWrite(
-                createDocument(key, current, version, vector, content, current.localAttributes())));
+        var metadata = createMetadata(current, version, vector, content == null, current.localAttributes());
+        state.addReplicatedWrite(key, metadata, content == null ? emptyContent : content);
     }
 
     /** Changes the local attributes and the CAS, and nothing that is replicated (rule 6). */
@@ -192,7 +210,7 @@ public final class DocumentWriter {
         long changeSequence = state.incrementSequence(HeaderField.CHANGE_SEQUENCE);
         var metadata =
                 new DocumentMetadata(current.version(), current.vector(), false, cas, changeSequence, localAttributes);
-        state.addEffect(new Effect.PutMetadata(key, metadata, true));
+        state.addEffect(DocumentEffect.IMPORT, key, metadata);
         return metadata;
     }
 
@@ -204,7 +222,7 @@ public final class DocumentWriter {
                 current.cas(),
                 current.changeSequence(),
                 current.localAttributes());
-        state.addEffect(new Effect.PutMetadata(key, metadata, false));
+        state.addEffect(DocumentEffect.METADATA_UPDATE, key, metadata);
     }
 
     /**
@@ -229,30 +247,31 @@ public final class DocumentWriter {
         }
         state.raiseValue(HeaderField.CAS_FLOOR, tombstone.cas());
         state.addValue(HeaderField.TOMBSTONE_COUNT, -1);
-        state.addEffect(new Effect.RemoveDocument(key, tombstone.changeSequence()));
+        state.addEffect(DocumentEffect.REMOVAL, key, tombstone.withLocalAttributes(Attributes.EMPTY));
         return tombstone;
     }
 
-    private Document createDocument(
-            Key key,
+    private static @Nullable ContentView viewContent(@Nullable Content content) {
+        return content == null ? null : new ContentView().wrap(content);
+    }
+
+    private DocumentMetadata createMetadata(
             DocumentMetadata current,
             Version version,
             VersionVector vector,
-            @Nullable Content content,
+            boolean isDelete,
             Attributes localAttributes) {
-        boolean isDelete = content == null;
         if (current.cas() != DocumentMetadata.ABSENT.cas()) {
             state.addValue(getCountField(current.deleted()), -1);
         }
         state.addValue(getCountField(isDelete), 1);
-        var metadata = new DocumentMetadata(
+        return new DocumentMetadata(
                 version,
                 vector,
                 isDelete,
                 getNextCas(current, version.timestamp()),
                 state.incrementSequence(HeaderField.CHANGE_SEQUENCE),
                 localAttributes);
-        return new Document(key, metadata, content == null ? Content.EMPTY : content);
     }
 
     // Invariant: every change of a document's content takes a new change sequence.

@@ -2,10 +2,9 @@ package io.twinsite.partition.feed;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
@@ -143,17 +142,13 @@ public final class ChangeFeed {
         removedSequence = Math.max(removedSequence, Math.min(changeSequence, lastSequence));
     }
 
-    public void recordWrite(Document document) {
-        recordChange(document.key(), getWriteKind(document.metadata()), document.metadata());
-    }
-
     public void recordChange(Key key, Change.Kind kind, DocumentMetadata metadata) {
         advanceSequence(metadata.changeSequence());
         var version = metadata.version();
         lastOffset = ring.appendRecord(lastOffset, key, kind, version.timestamp(), version.site(), metadata.cas());
     }
 
-    public void recordChange(EncodedDocument document, Change.Kind kind) {
+    public void recordChange(RecordView document, Change.Kind kind) {
         advanceSequence(document.getChangeSequence());
         lastOffset = ring.appendRecord(
                 lastOffset, document.getKey(), kind, document.getTimestamp(), document.getSite(), document.getCas());

@@ -1,6 +1,8 @@
 package io.twinsite.partition.proposal;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -11,6 +13,7 @@ import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.TimerQueue;
 import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.HeaderField;
@@ -20,9 +23,7 @@ import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.storage.CorruptionException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,9 @@ public final class LeaderState {
     public static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
-    private static final byte[] NO_PAYLOAD = {};
+
+    /** The approximate heap that an effect retains besides its encoding. */
+    private static final int EFFECT_OVERHEAD_BYTES = 64;
 
     private final AppliedState committed;
     private final ShardContext context;
@@ -48,22 +51,15 @@ public final class LeaderState {
     private final PartitionHeader header = new PartitionHeader();
     private final PartitionHeader proposedHeader = new PartitionHeader();
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
+    private final ByteWriter headerWriter = new ByteWriter();
     private final Runnable proposeAction = this::proposeOpenEntry;
     private final Runnable deferredProposeAction = this::proposeDeferredEntry;
     private @Nullable PendingEntry openEntry;
-    private Consumer<Effect> effectListener = _ -> {};
+    private EffectListener effectListener = EffectListener.NONE;
     private int activeRequestCount;
     private boolean isProposalSuspended;
     private boolean isDeferredProposalQueued;
     private boolean isClosed;
-
-    private static final class PendingEntry {
-        final List<Effect> effects = new ArrayList<>(2);
-        final List<CommitListener> listeners = new ArrayList<>(2);
-        long sizeBytes;
-        boolean isUrgent;
-        byte[] payload = NO_PAYLOAD;
-    }
 
     public LeaderState(AppliedState committed, ReplicatedLog log) {
         this.committed = committed;
@@ -135,6 +131,11 @@ public final class LeaderState {
         return overlay.hasPendingContent(key);
     }
 
+    /** Returns the content that an uncommitted effect gave {@code key}, or null. It is valid until the next call. */
+    public @Nullable ContentView findPendingContent(Key key) {
+        return overlay.findPendingContent(key);
+    }
+
     /** Returns the newest content as it is stored, which may be compressed. */
     public Content getContent(Key key) {
         return overlay.getContent(key);
@@ -169,23 +170,42 @@ public final class LeaderState {
                 new Mutation(sequence, kind, key, version, vector, content, clock.stampMutation())));
     }
 
-    /** {@code listener} sees each effect before it is added, and may add others, which then share its entry. */
-    public void setEffectListener(Consumer<Effect> listener) {
+    public void setEffectListener(EffectListener listener) {
         effectListener = listener;
     }
 
     public void addEffect(Effect effect) {
-        effectListener.accept(effect);
+        effectListener.onEffect(effect);
         var entry = getOrOpenEntry();
-        entry.effects.add(effect);
-        chargeBytes(entry, EntryCodec.estimateSizeBytes(effect));
-        overlay.addEffect(effect);
+        int offset = entry.getEffects().getSize();
+        EntryCodec.writeEffect(effect, entry.getEffects());
+        chargeEffect(entry, offset);
+        if (effect instanceof Effect.SetRecord set) {
+            overlay.addTableEffect(set, entry);
+        }
+    }
+
+    /** Adds an effect without content. */
+    public void addEffect(DocumentEffect effect, Key key, DocumentMetadata metadata) {
+        addDocumentEffect(effect, key, metadata, null);
+    }
+
+    /** Stores a local write, and appends it to the outbound stream. The entry holds the body once. */
+    public void addLocalWrite(Key key, DocumentMetadata metadata, ContentView content) {
+        long sequence = incrementSequence(HeaderField.LAST_SEQUENCE);
+        long createdMillis = clock.stampMutation();
+        addDocumentEffect(DocumentEffect.LOCAL_WRITE, key, metadata, content);
+        EntryCodec.writeStreamPosition(sequence, createdMillis, getOrOpenEntry().getEffects());
+    }
+
+    public void addReplicatedWrite(Key key, DocumentMetadata metadata, ContentView content) {
+        addDocumentEffect(DocumentEffect.REPLICATED_WRITE, key, metadata, content);
     }
 
     /** Shrinks the open entry after several writes to {@code key}. See {@link SupersededAttributes}. */
     public void omitSupersededAttributes(Key key) {
         if (openEntry != null) {
-            chargeBytes(openEntry, -SupersededAttributes.omitAttributes(openEntry.effects, key));
+            chargeBytes(openEntry, -overlay.omitSupersededAttributes(key, openEntry));
         }
     }
 
@@ -312,20 +332,18 @@ public final class LeaderState {
     /** Applies the oldest proposed entry and notifies its listeners. */
     public void commitEntry(long index, int entryBytes) {
         var entry = proposedEntries.element();
-        byte[] payload = entry.payload;
+        byte[] payload = entry.getPayload();
         if (payload.length != entryBytes) {
             throw new IllegalStateException(
                     "entries must commit in proposal order: index=%d, entryBytes=%d, expectedBytes=%d"
                             .formatted(index, entryBytes, payload.length));
         }
         long oldLastSequence = committed.getHeader().getValue(HeaderField.LAST_SEQUENCE);
-        committed.applyEntry(index, payload, entry.effects);
+        committed.applyEntry(index, payload);
         // An entry whose application meets damage stays, so that close answers its listeners.
         proposedEntries.remove();
         proposals.removeAppliedEntry();
-        for (var effect : entry.effects) {
-            overlay.removeEffect(effect);
-        }
+        overlay.removeEntry(entry);
         context.getResourceLimits().addPendingBytes(-entry.sizeBytes);
         if (committed.getHeader().getValue(HeaderField.LAST_SEQUENCE) != oldLastSequence) {
             context.notifyMutationsCommitted(committed.getPartition());
@@ -337,6 +355,7 @@ public final class LeaderState {
                 reportDamage(damage);
             }
         }
+        entry.releaseBytes();
     }
 
     /** Ends this leadership with the turn. No change that is not yet proposed takes effect. */
@@ -355,9 +374,10 @@ public final class LeaderState {
         while (!proposedEntries.isEmpty()) {
             var entry = proposedEntries.remove();
             context.getResourceLimits().addPendingBytes(-entry.sizeBytes);
-            entry.effects.forEach(overlay::removeEffect);
+            overlay.removeEntry(entry);
             entry.listeners.forEach(CommitListener::onLeadershipLost);
-            unresolvedEntries.addEntry(proposals.abandonEntry(), entry.listeners);
+            unresolvedEntries.addEntry(proposals.abandonEntry(), List.copyOf(entry.listeners));
+            entry.releaseBytes();
         }
     }
 
@@ -366,13 +386,29 @@ public final class LeaderState {
             if (isClosed) {
                 throw new IllegalStateException("leadership has ended: partition=" + committed.getPartition());
             }
-            openEntry = new PendingEntry();
+            openEntry = new PendingEntry(context.getEntryBuffers().takeBuffer());
             if (!isDeferredProposalQueued) {
                 isDeferredProposalQueued = true;
                 context.runDeferred(deferredProposeAction);
             }
         }
         return openEntry;
+    }
+
+    private void addDocumentEffect(
+            DocumentEffect effect, Key key, DocumentMetadata metadata, @Nullable ContentView content) {
+        if (content != null) {
+            effectListener.onContent(content);
+        }
+        var entry = getOrOpenEntry();
+        int offset = entry.getEffects().getSize();
+        EntryCodec.writeDocumentEffect(effect, committed.getPartition(), key, metadata, content, entry.getEffects());
+        chargeEffect(entry, offset);
+        overlay.addDocumentEffect(effect, key, metadata, entry, offset);
+    }
+
+    private void chargeEffect(PendingEntry entry, int offset) {
+        chargeBytes(entry, entry.getEffects().getSize() - offset + EFFECT_OVERHEAD_BYTES);
     }
 
     private void chargeBytes(PendingEntry entry, int sizeBytes) {
@@ -392,11 +428,13 @@ public final class LeaderState {
             return;
         }
         openEntry = null;
-        var writer = context.getScratchWriter(entry.sizeBytes);
-        EntryCodec.writeEntry(proposedHeader, header, entry.effects, writer);
+        headerWriter.clear();
+        EntryCodec.writeHeader(proposedHeader, header, headerWriter);
+        var effects = entry.getEffects();
+        entry.sealPayload(headerWriter);
+        context.getEntryBuffers().releaseBuffer(effects);
         proposedHeader.copyFrom(header);
         proposedEntries.add(entry);
-        entry.payload = writer.toByteArray();
-        proposals.addEntry(entry.payload);
+        proposals.addEntry(entry.getPayload());
     }
 }

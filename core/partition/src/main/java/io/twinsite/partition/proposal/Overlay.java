@@ -1,10 +1,12 @@
 package io.twinsite.partition.proposal;
 
-import io.twinsite.model.Attributes;
+import static io.twinsite.partition.proposal.PendingDocuments.NOT_FOUND;
+
 import io.twinsite.model.Content;
-import io.twinsite.model.Document;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.DamagedDocumentException;
@@ -17,19 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads from a leader's uncommitted effects first, and from committed storage otherwise. */
 final class Overlay {
-    /** Stands for the content after an {@link Effect.LoseContent}. No stored content has its encoding. */
-    private static final Content LOST_CONTENT = new Content(0, -1, new byte[0], Attributes.EMPTY);
+    /** Decoding larger local attributes for each of a drain's writes would dominate the drain. */
+    private static final int MAX_DECODED_ATTRIBUTE_BYTES = 1024;
 
     private final int partition;
     private final PartitionStorage storage;
-    private final Map<Key, PendingDocument> documents = new HashMap<>();
+    private final PendingDocuments documents = new PendingDocuments();
     private final Map<RecordId, Effect.SetRecord> records = new HashMap<>();
 
-    /** Null {@code metadata} means removed; null {@code content} means that the committed content is current. */
-    private record PendingDocument(
-            Effect lastEffect,
-            @Nullable DocumentMetadata metadata,
-            @Nullable Content content) {}
+    // The latest metadata with large local attributes, and the number of its effect.
+    private DocumentMetadata largeMetadata = DocumentMetadata.ABSENT;
+    private long largeMetadataNumber = NOT_FOUND;
 
     private record RecordId(int tableId, ByteBuffer key) {
         RecordId(int tableId, byte[] key) {
@@ -44,12 +44,12 @@ final class Overlay {
 
     @Nullable
     DocumentMetadata getMetadata(Key key) {
-        var pending = documents.get(key);
-        if (pending == null) {
+        long number = documents.findEffect(key);
+        if (number == NOT_FOUND) {
             return storage.getDocuments().getMetadata(key);
         }
         // Invariant: a write inherits only committed attributes, because findCachedMetadata returns pending ones.
-        var metadata = pending.metadata();
+        var metadata = decodeViewedMetadata(number);
         return metadata != null && metadata.inheritsAttributes()
                 ? metadata.withAttributesOf(storage.getDocuments().getMetadata(key))
                 : metadata;
@@ -57,22 +57,33 @@ final class Overlay {
 
     @Nullable
     DocumentMetadata findCachedMetadata(Key key) {
-        var pending = documents.get(key);
-        return pending != null ? pending.metadata() : storage.getDocuments().findCachedMetadata(key);
+        long number = documents.findEffect(key);
+        return number != NOT_FOUND
+                ? decodeViewedMetadata(number)
+                : storage.getDocuments().findCachedMetadata(key);
     }
 
     boolean hasPendingContent(Key key) {
-        return getPendingContent(key) != null;
+        return documents.findContentEffect(key) != NOT_FOUND;
     }
 
-    Content getContent(Key key) {
-        var pendingContent = getPendingContent(key);
-        if (LOST_CONTENT.equals(pendingContent)) {
+    /** Returns the content that an uncommitted effect gave {@code key}, or null. It is valid until the next call. */
+    @Nullable
+    ContentView findPendingContent(Key key) {
+        if (!hasPendingContent(key)) {
+            return null;
+        }
+        if (documents.getViewedEffect() == DocumentEffect.CONTENT_LOSS) {
             throw new DamagedDocumentException(
                     "the other site has lost the content: key=" + key, partition, ScanOrder.getPosition(key));
         }
+        return documents.getViewedRecord().getContent();
+    }
+
+    Content getContent(Key key) {
+        var pendingContent = findPendingContent(key);
         if (pendingContent != null) {
-            return pendingContent;
+            return pendingContent.decodeContent();
         }
         var document = storage.getDocuments().getDocument(key);
         return document == null ? Content.EMPTY : document.content();
@@ -89,53 +100,46 @@ final class Overlay {
         return !records.isEmpty() && records.containsKey(new RecordId(table.getId(), key));
     }
 
-    void addEffect(Effect effect) {
-        switch (effect) {
-            case Effect.LocalWrite write -> addDocument(effect, write.document());
-            case Effect.ReplicatedWrite write -> addDocument(effect, write.document());
-            case Effect.PutMetadata put ->
-                documents.put(put.key(), new PendingDocument(effect, put.metadata(), getPendingContent(put.key())));
-            case Effect.RemoveDocument remove ->
-                documents.put(remove.key(), new PendingDocument(effect, null, Content.EMPTY));
-            case Effect.LoseContent loss ->
-                documents.put(loss.key(), new PendingDocument(effect, loss.metadata(), LOST_CONTENT));
-            case Effect.SetRecord set -> records.put(new RecordId(set.tableId(), set.key()), set);
-            default -> {} // The mutation log is read only after commit.
+    /** Adds the effect at {@code offset} in {@code openEntry}. */
+    void addDocumentEffect(
+            DocumentEffect effect, Key key, DocumentMetadata metadata, PendingEntry openEntry, int offset) {
+        long number = documents.addEffect(effect, key, openEntry, offset);
+        openEntry.documentEffectCount++;
+        if (metadata.localAttributes().getSizeBytes() > MAX_DECODED_ATTRIBUTE_BYTES) {
+            largeMetadata = metadata;
+            largeMetadataNumber = number;
         }
     }
 
-    /** Forgets an effect that storage now holds, unless a later effect has replaced it. */
-    void removeEffect(Effect effect) {
-        switch (effect) {
-            case Effect.LocalWrite write ->
-                removeDocument(effect, write.document().key());
-            case Effect.ReplicatedWrite write ->
-                removeDocument(effect, write.document().key());
-            case Effect.PutMetadata put -> removeDocument(effect, put.key());
-            case Effect.RemoveDocument remove -> removeDocument(effect, remove.key());
-            case Effect.LoseContent loss -> removeDocument(effect, loss.key());
-            case Effect.SetRecord set -> removeRecord(effect, new RecordId(set.tableId(), set.key()));
-            default -> {}
+    void addTableEffect(Effect.SetRecord effect, PendingEntry openEntry) {
+        records.put(new RecordId(effect.tableId(), effect.key()), effect);
+        openEntry.tableEffects.add(effect);
+    }
+
+    /** See {@link SupersededAttributes#omitAttributes}. */
+    int omitSupersededAttributes(Key key, PendingEntry openEntry) {
+        return SupersededAttributes.omitAttributes(openEntry, key, documents);
+    }
+
+    /** Forgets the effects of the oldest entry, except where later ones have replaced them. */
+    void removeEntry(PendingEntry entry) {
+        documents.removeEffects(entry.documentEffectCount);
+        for (int index = 0; index < entry.tableEffects.size(); index++) {
+            removeRecord(entry.tableEffects.get(index));
         }
     }
 
-    private @Nullable Content getPendingContent(Key key) {
-        var pending = documents.get(key);
-        return pending == null ? null : pending.content();
-    }
-
-    private void addDocument(Effect effect, Document document) {
-        documents.put(document.key(), new PendingDocument(effect, document.metadata(), document.content()));
-    }
-
-    private void removeDocument(Effect effect, Key key) {
-        var pending = documents.get(key);
-        if (pending != null && pending.lastEffect() == effect) {
-            documents.remove(key);
+    private @Nullable DocumentMetadata decodeViewedMetadata(long number) {
+        if (documents.getViewedEffect() == DocumentEffect.REMOVAL) {
+            return null;
         }
+        return number == largeMetadataNumber
+                ? largeMetadata
+                : documents.getViewedRecord().decodeMetadata();
     }
 
-    private void removeRecord(Effect effect, RecordId id) {
+    private void removeRecord(Effect.SetRecord effect) {
+        var id = new RecordId(effect.tableId(), effect.key());
         Effect lastEffect = records.get(id);
         if (lastEffect == effect) {
             records.remove(id);

@@ -19,7 +19,7 @@ import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.MergeState;
-import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.ScanOrder;
@@ -225,7 +225,7 @@ public final class DamageGuard implements DamageCheck {
     private void putPlaceholder(Key key, Version version, long cas) {
         var metadata = new DocumentMetadata(
                 version, VersionVector.EMPTY.withVersion(version), false, cas, 0, Attributes.EMPTY);
-        state.addEffect(new Effect.PutMetadata(key, metadata, /* isImport= */ false));
+        state.addEffect(DocumentEffect.METADATA_UPDATE, key, metadata);
     }
 
     private void releaseWaiters(long position, BiConsumer<Request, Consumer<Response>> action) {

@@ -19,7 +19,7 @@ import io.twinsite.partition.recovery.DisplacedVersions;
 import io.twinsite.partition.recovery.DocumentMerger;
 import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.shard.StoreCounter;
-import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.HeaderField;
 
 /** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7, 9 and 10). */
@@ -156,7 +156,7 @@ public final class MutationResolver {
         documents.writeReplicated(entry.key(), current, entry.version(), vector, isTombstone ? null : entry.content());
         if (entry.kind() == Mutation.Kind.MERGE_LOST) {
             // Keeping an older version would answer reads with stale data.
-            state.addEffect(new Effect.LoseContent(entry.key(), documents.getMetadata(entry.key())));
+            state.addEffect(DocumentEffect.CONTENT_LOSS, entry.key(), documents.getMetadata(entry.key()));
         }
         if (isTombstone && entry.version().site() != state.getContext().getSite()) {
             TombstonePurger.indexTombstone(state, entry.key(), entry.version());

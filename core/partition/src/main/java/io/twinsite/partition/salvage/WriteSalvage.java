@@ -5,6 +5,7 @@ import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.partition.conflict.ConflictSalvage;
 import io.twinsite.partition.lock.QueueSalvage;
+import io.twinsite.partition.migration.ReleasedEntries;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.EntryCodec;
@@ -103,13 +104,12 @@ public final class WriteSalvage implements Salvage {
         if (entry == null) {
             return;
         }
+        entry = ReleasedEntries.convertEntry(state.getPartition(), entry);
         List<Effect> effects = EntryCodec.readEffects(entry);
         effects.forEach(this::registerDictionary);
         effects.forEach(lineage::applyEffect);
         List.of(queues, conflicts, winners).forEach(table -> effects.forEach(table::applyEffect));
-        saveWrites(effects.stream()
-                .filter(Effect.LocalWrite.class::isInstance)
-                .map(effect -> ((Effect.LocalWrite) effect).toMutation())
+        saveWrites(EntryCodec.readLocalWrites(entry).stream()
                 .filter(write -> write.sequence() > shippedSequence)
                 .filter(write -> write.sequence() > lastBacklogSequence || write.sequence() >= firstUnreadableSequence)
                 .toList());

@@ -1,6 +1,5 @@
 package io.twinsite.partition.shard;
 
-import io.twinsite.model.ByteWriter;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.NodeClock;
@@ -20,8 +19,6 @@ import java.util.random.RandomGenerator;
 /** The environment of one shard's partitions. Only the shard's thread may use it. */
 public final class ShardContext {
     private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
-
-    private static final int MAX_SCRATCH_BYTES = 2 << 20;
 
     /** Merges may use this fraction of the memory for uncommitted entries. */
     private static final int MERGE_SCAN_DIVISOR = 8;
@@ -53,7 +50,7 @@ public final class ShardContext {
     private final StoreCounters counters = new StoreCounters();
     private final LatencyHistogram drainTimes = new LatencyHistogram();
     private final ShardScheduler scheduler;
-    private final ByteWriter scratchWriter = new ByteWriter();
+    private final EntryBuffers entryBuffers = new EntryBuffers();
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
     private final ArrayDeque<Runnable> roundActions = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
@@ -131,10 +128,8 @@ public final class ShardContext {
         flushActions.add(action);
     }
 
-    /** Returns an empty writer that is valid until the next call. A large one is not retained. */
-    public ByteWriter getScratchWriter(long expectedBytes) {
-        scratchWriter.clear();
-        return expectedBytes <= MAX_SCRATCH_BYTES ? scratchWriter : new ByteWriter(Math.toIntExact(expectedBytes));
+    public EntryBuffers getEntryBuffers() {
+        return entryBuffers;
     }
 
     public void notifyMutationsCommitted(int partition) {

@@ -2,9 +2,7 @@ package io.twinsite.partition.state;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.Document;
-import io.twinsite.model.EncodedDocument;
-import io.twinsite.model.Mutation;
+import io.twinsite.model.RecordView;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.feed.ChangeFeed;
@@ -14,9 +12,7 @@ import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RecordTable;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** One replica's committed state. */
 public final class AppliedState {
@@ -42,13 +38,11 @@ public final class AppliedState {
     /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
     private long loadedSequence;
 
-    /** The current entry's latest write. It is stored late, so that a drain stores only the last of a key's writes. */
-    private @Nullable Document unstoredDocument;
-
-    // A follower's counterpart of unstoredDocument, and the document that it is reading. Both are empty between
-    // entries.
-    private EncodedDocument unstoredView = new EncodedDocument();
-    private EncodedDocument currentView = new EncodedDocument();
+    // The current entry's latest write, which is stored late so that a drain stores only the last of a key's writes,
+    // and
+    // the record that is being read. Both are empty between entries.
+    private RecordView unstoredRecord = new RecordView();
+    private RecordView currentRecord = new RecordView();
 
     public AppliedState(int partition, ShardContext context) {
         this.partition = partition;
@@ -70,8 +64,7 @@ public final class AppliedState {
     public void reloadHeader() {
         fragments.clear();
         loadedSequence = storage.getMutationLog().getLastSequence();
-        unstoredView.clear();
-        unstoredDocument = null;
+        unstoredRecord.clear();
         byte[] encodedHeader = storage.getHeader();
         header.copyFrom(new PartitionHeader());
         var reader =
@@ -84,15 +77,15 @@ public final class AppliedState {
         clock.resetReading(Long.MAX_VALUE);
     }
 
-    /** Applies a committed entry. The leader that encoded {@code payload} passes its {@code effects} to skip decoding. */
-    public void applyEntry(long index, byte[] payload, @Nullable List<Effect> effects) {
+    /** Applies a committed entry of the current format, on the leader as on a follower. */
+    public void applyEntry(long index, byte[] payload) {
         long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
         long oldEpochId = header.getValue(HeaderField.FEED_EPOCH_ID);
         long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
         long oldConflictSequence = header.getValue(HeaderField.CONFLICTS_LOST);
         var reader = EntryCodec.readHeader(payload, header);
         try {
-            applyEffects(reader, effects);
+            applyEffects(new EffectReader(reader));
             if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
                 storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
             }
@@ -183,7 +176,7 @@ public final class AppliedState {
     // epochs and ring reference.
     private byte[] encodeHeader() {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(new PartitionHeader(), header, List.of(), writer);
+        EntryCodec.writeHeader(new PartitionHeader(), header, writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
         changeEpochs.writeTo(writer);
         conflictEpochs.writeTo(writer);
@@ -198,114 +191,73 @@ public final class AppliedState {
         return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
     }
 
-    private void applyEffects(ByteReader reader, @Nullable List<Effect> effects) {
-        if (effects != null) {
-            for (var effect : effects) {
-                applyEffect(effect);
+    private void applyEffects(EffectReader reader) {
+        while (reader.hasNext()) {
+            var effect = reader.readNext(currentRecord);
+            if (effect == null) {
+                applyEffect(reader.getEffect());
+            } else if (effect.isWrite()) {
+                applyWrite(effect, reader);
+            } else {
+                applyMetadataEffect(effect, currentRecord);
             }
-        } else {
-            while (reader.hasRemaining()) {
-                applyEncodedEffect(reader);
-            }
-            currentView.clear();
         }
-        flushUnstoredDocument();
+        currentRecord.clear();
+        flushUnstoredRecord();
     }
 
-    /** Applies the next effect. Documents go to storage as the leader encoded them. */
-    private void applyEncodedEffect(ByteReader reader) {
-        int code = reader.readByte();
-        switch (code) {
-            case EntryCodec.LOCAL_WRITE -> {
-                currentView.wrapDocument(reader);
-                long sequence = reader.readVarLong();
-                long createdMillis = reader.readVarLong();
-                putCurrentView();
-                if (sequence > loadedSequence) {
-                    storage.getMutationLog().appendWrite(sequence, unstoredView, createdMillis);
-                }
-            }
-            case EntryCodec.REPLICATED_WRITE -> {
-                currentView.wrapDocument(reader);
-                putCurrentView();
-            }
-            case EntryCodec.PUT_METADATA -> {
-                currentView.wrapMetadata(reader);
-                boolean isImport = reader.readBoolean();
-                flushUnstoredDocument();
-                storage.getDocuments().putEncoded(currentView);
-                if (isImport) {
-                    changeFeed.recordChange(currentView, Change.Kind.IMPORT);
-                }
-            }
-            default -> applyEffect(EntryCodec.readEffect(code, reader));
+    private void applyWrite(DocumentEffect effect, EffectReader reader) {
+        var record = currentRecord;
+        if (!unstoredRecord.isEmpty() && !unstoredRecord.hasSameKey(record)) {
+            flushUnstoredRecord();
+        }
+        currentRecord = unstoredRecord;
+        unstoredRecord = record;
+        changeFeed.recordChange(record, record.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
+        if (effect == DocumentEffect.LOCAL_WRITE && reader.getSequence() > loadedSequence) {
+            storage.getMutationLog().appendWrite(reader.getSequence(), record, reader.getCreatedMillis());
         }
     }
 
-    private void putCurrentView() {
-        var view = currentView;
-        if (!unstoredView.isEmpty() && !unstoredView.getKey().equals(view.getKey())) {
-            flushUnstoredDocument();
+    private void applyMetadataEffect(DocumentEffect effect, RecordView record) {
+        flushUnstoredRecord();
+        switch (effect) {
+            case REMOVAL -> {
+                storage.getDocuments().removeDocument(record.getKey());
+                changeFeed.recordRemoval(record.getChangeSequence());
+            }
+            case CONTENT_LOSS -> storage.putLostDocument(record.getKey(), record.decodeMetadata());
+            default -> {
+                storage.getDocuments().putEncoded(record);
+                if (effect == DocumentEffect.IMPORT) {
+                    changeFeed.recordChange(record, Change.Kind.IMPORT);
+                }
+            }
         }
-        currentView = unstoredView;
-        unstoredView = view;
-        changeFeed.recordChange(view, view.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
     }
 
     private void applyEffect(Effect effect) {
-        if (!(effect instanceof Effect.LocalWrite
-                || effect instanceof Effect.ReplicatedWrite
-                || effect instanceof Effect.SetRecord)) {
-            flushUnstoredDocument();
-        }
         switch (effect) {
-            case Effect.LocalWrite write -> {
-                putDocument(write.document());
-                appendMutation(write.toMutation());
-            }
-            case Effect.ReplicatedWrite write -> putDocument(write.document());
-            case Effect.PutMetadata put -> {
-                storage.getDocuments().putMetadata(put.key(), put.metadata());
-                if (put.isImport()) {
-                    changeFeed.recordChange(put.key(), Change.Kind.IMPORT, put.metadata());
+            case Effect.AppendMutation(var mutation) -> {
+                flushUnstoredRecord();
+                if (mutation.sequence() > loadedSequence) {
+                    storage.getMutationLog().appendMutation(mutation);
                 }
             }
-            case Effect.RemoveDocument remove -> {
-                storage.getDocuments().removeDocument(remove.key());
-                changeFeed.recordRemoval(remove.changeSequence());
+            case Effect.ReplaceMutation(var mutation) -> {
+                flushUnstoredRecord();
+                storage.getMutationLog().replaceMutation(mutation);
             }
-            case Effect.LoseContent loss -> storage.putLostDocument(loss.key(), loss.metadata());
-            case Effect.AppendMutation append -> appendMutation(append.mutation());
-            case Effect.ReplaceMutation replace -> storage.getMutationLog().replaceMutation(replace.mutation());
             case Effect.SetRecord set -> setRecord(set);
         }
     }
 
-    private void appendMutation(Mutation mutation) {
-        if (mutation.sequence() > loadedSequence) {
-            storage.getMutationLog().appendMutation(mutation);
-        }
-    }
-
-    private void putDocument(Document document) {
-        if (unstoredDocument != null && !unstoredDocument.key().equals(document.key())) {
-            flushUnstoredDocument();
-        }
-        unstoredDocument = document;
-        changeFeed.recordWrite(document);
-    }
-
-    private void flushUnstoredDocument() {
-        var document = unstoredDocument;
-        if (document != null) {
-            unstoredDocument = null;
-            storage.getDocuments().putDocument(document);
-        }
-        if (!unstoredView.isEmpty()) {
+    private void flushUnstoredRecord() {
+        if (!unstoredRecord.isEmpty()) {
             try {
-                storage.getDocuments().putEncoded(unstoredView);
+                storage.getDocuments().putEncoded(unstoredRecord);
             } finally {
-                unstoredView.clear();
+                unstoredRecord.clear();
             }
         }
     }

@@ -3,13 +3,16 @@ package io.twinsite.partition.document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
-import io.twinsite.partition.state.Effect;
+import io.twinsite.partition.state.DocumentEffect;
+import io.twinsite.partition.state.EffectReader;
 import io.twinsite.partition.state.EntryCodec;
+import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
@@ -75,9 +78,10 @@ class InheritedAttributeTest {
 
         site.putDocument(KEY, "second");
 
-        var write = (Effect.LocalWrite)
-                EntryCodec.readEffects(site.getLog().getLastEntry()).getFirst();
-        assertThat(write.document().metadata().inheritsAttributes()).isTrue();
+        var record = new RecordView();
+        var effects = new EffectReader(EntryCodec.readHeader(site.getLog().getLastEntry(), new PartitionHeader()));
+        assertThat(effects.readNext(record)).isEqualTo(DocumentEffect.LOCAL_WRITE);
+        assertThat(record.inheritsAttributes()).isTrue();
     }
 
     /** The stream's metadata read returns the CAS of an uncommitted write too. */

@@ -10,17 +10,13 @@ import io.twinsite.model.Site;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.keyvalue.KeySpace;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class InterruptedEntryTest {
     private final TestSite site = new TestSite(Site.EAST);
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsHeaderOfAppliedIndexWhenEntryMeetsDamage(boolean isLeader) {
+    @Test
+    void keepsHeaderOfAppliedIndexWhenEntryMeetsDamage() {
         site.putDocument(Key.of("k"), "body");
         var state = new AppliedState(0, site.getContext());
         var storage = state.getStorage();
@@ -35,11 +31,12 @@ class InterruptedEntryTest {
         newHeader.copyFrom(expectedHeader);
         newHeader.setValue(HeaderField.DISCARDED_SEQUENCE, mutation.sequence());
         newHeader.resetCounter(HeaderField.DOCUMENT_COUNT);
-        List<Effect> effects = List.of(new Effect.ReplaceMutation(mutation));
-        var writer = new ByteWriter();
-        EntryCodec.writeEntry(expectedHeader, newHeader, effects, writer);
 
-        assertThatThrownBy(() -> state.applyEntry(expectedIndex + 1, writer.toByteArray(), isLeader ? effects : null))
+        var writer = new ByteWriter();
+        EntryCodec.writeHeader(expectedHeader, newHeader, writer);
+        EntryCodec.writeEffect(new Effect.ReplaceMutation(mutation), writer);
+
+        assertThatThrownBy(() -> state.applyEntry(expectedIndex + 1, writer.toByteArray()))
                 .isInstanceOf(DamagedPartitionException.class);
 
         assertThat(storage.getAppliedIndex()).isEqualTo(expectedIndex);
@@ -65,18 +62,16 @@ class InterruptedEntryTest {
         byte[] chunk = site.getKeyValueStore().getValue(chunkKey);
         site.getKeyValueStore().damageValue(chunkKey);
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(
-                state.getHeader(),
-                state.getHeader(),
-                List.of(new Effect.AppendMutation(appended), new Effect.ReplaceMutation(stored)),
-                writer);
+        EntryCodec.writeHeader(state.getHeader(), state.getHeader(), writer);
+        EntryCodec.writeEffect(new Effect.AppendMutation(appended), writer);
+        EntryCodec.writeEffect(new Effect.ReplaceMutation(stored), writer);
         long index = state.getStorage().getAppliedIndex() + 1;
-        assertThatThrownBy(() -> state.applyEntry(index, writer.toByteArray(), null))
+        assertThatThrownBy(() -> state.applyEntry(index, writer.toByteArray()))
                 .isInstanceOf(DamagedPartitionException.class);
 
         site.getKeyValueStore().putValue(chunkKey, chunk);
         state.reloadHeader();
-        state.applyEntry(index, writer.toByteArray(), null);
+        state.applyEntry(index, writer.toByteArray());
 
         assertThat(log.readMutations(stored.sequence(), Integer.MAX_VALUE)).containsExactly(stored, appended);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Site;
+import io.twinsite.partition.migration.ReleasedEntries;
 import io.twinsite.partition.testing.TestSite;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,7 +40,7 @@ class ReleasedFormatTest {
         var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
 
         // Format version, no header difference, REMOVE_DOCUMENT, key "k".
-        state.applyEntry(2, HexFormat.of().parseHex("01" + "00" + "04" + "016b"), null);
+        state.applyEntry(2, convertEntry("01" + "00" + "04" + "016b"));
 
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(CHANGE_SEQUENCE);
     }
@@ -50,7 +51,7 @@ class ReleasedFormatTest {
     void readsChangeSequenceOfRemoval(String entryHex) {
         var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
 
-        state.applyEntry(2, HexFormat.of().parseHex(entryHex), null);
+        state.applyEntry(2, convertEntry(entryHex));
 
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(7);
     }
@@ -63,15 +64,19 @@ class ReleasedFormatTest {
             case HeaderField.Assignable field -> header.setValue(field, 1);
         }
         var storage = site.getContext().getStorage().getPartition(0);
-        storage.setHeaderEncoder(() -> encodeVersion1Header(header));
+        storage.setHeaderEncoder(() -> encodeReleasedHeader(header));
         storage.markApplied(1);
         return new AppliedState(0, site.getContext());
     }
 
-    private static byte[] encodeVersion1Header(PartitionHeader header) {
+    private static byte[] encodeReleasedHeader(PartitionHeader header) {
         var writer = new ByteWriter();
         writer.writeByte(1);
         header.writeDelta(new PartitionHeader(), writer);
         return writer.toByteArray();
+    }
+
+    private static byte[] convertEntry(String entryHex) {
+        return ReleasedEntries.convertEntry(0, HexFormat.of().parseHex(entryHex));
     }
 }

@@ -209,7 +209,8 @@ public final class TestSite {
     /** Commits an entry that no leader of this release would write, such as the rows of an earlier one. */
     public void commitAndFailOver(PartitionHeader difference, List<Effect> effects) {
         var writer = new ByteWriter();
-        EntryCodec.writeEntry(new PartitionHeader(), difference, effects, writer);
+        EntryCodec.writeHeader(new PartitionHeader(), difference, writer);
+        effects.forEach(effect -> EntryCodec.writeEffect(effect, writer));
         log.propose(writer.toByteArray());
         failOver(1);
     }

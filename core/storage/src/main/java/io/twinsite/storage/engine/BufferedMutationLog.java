@@ -2,9 +2,9 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.HeapSizes;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.keyvalue.FrozenChanges;
@@ -67,7 +67,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     }
 
     @Override
-    public void appendWrite(long sequence, EncodedDocument document, long createdMillis) {
+    public void appendWrite(long sequence, RecordView document, long createdMillis) {
         int sizeBytes = Mutation.getSizeBytes(document);
         if (sizeBytes >= MutationChunk.MAX_BYTES) {
             appendMutation(Mutation.ofWrite(sequence, document.decodeDocument(), createdMillis));

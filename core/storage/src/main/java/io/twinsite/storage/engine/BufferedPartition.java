@@ -82,6 +82,11 @@ final class BufferedPartition implements PartitionStorage {
     }
 
     @Override
+    public int getPartition() {
+        return partition;
+    }
+
+    @Override
     public DocumentBackend.Documents getDocuments() {
         return documents;
     }

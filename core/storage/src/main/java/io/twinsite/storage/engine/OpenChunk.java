@@ -2,8 +2,8 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.RecordView;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -32,7 +32,7 @@ final class OpenChunk {
         startEntry(mutation.getSizeBytes());
     }
 
-    void addWrite(long sequence, EncodedDocument document, long createdMillis) {
+    void addWrite(long sequence, RecordView document, long createdMillis) {
         startEntry(Mutation.getSizeBytes(document));
         Mutation.encodeWrite(sequence, document, createdMillis, writer);
     }

@@ -2,7 +2,7 @@ package io.twinsite.storage.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.RecordView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +25,7 @@ final class AttributeNames {
     private final List<byte[]> encodedNames = new ArrayList<>();
     private final List<String> names = new ArrayList<>();
 
-    int getOrAssignId(EncodedDocument document) {
+    int getOrAssignId(RecordView document) {
         if (document.getLocalAttributeBytes() == 0) {
             return NO_ATTRIBUTES;
         }

@@ -1,6 +1,6 @@
 package io.twinsite.storage.index;
 
-import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.segment.Location;
 import java.util.List;
@@ -37,14 +37,13 @@ public final class IndexUpdateQueue {
     }
 
     /** Makes the record at {@code location}, which has the metadata of {@code document}, the newest of its key. */
-    public void enqueueRecord(
-            int partition, long fingerprint, long location, boolean hasContent, EncodedDocument document) {
+    public void enqueueRecord(int partition, long fingerprint, long location, boolean hasContent, RecordView document) {
         if (document.inheritsAttributes() && !hasContent) {
             throw new IllegalArgumentException(
                     "a record without content cannot inherit attributes: key=" + document.getKey());
         }
         IndexChange change = changes[entryCount].setEntry(
-                ScanOrder.getPosition(document.getKey()), fingerprint, location, hasContent ? location : Location.NONE);
+                ScanOrder.getPosition(document), fingerprint, location, hasContent ? location : Location.NONE);
         change.inheritsAttributes = document.inheritsAttributes();
         change.versionState.setVersion(document);
         change.versionState.setNameId(indexes[partition].getOrAssignNameId(document));

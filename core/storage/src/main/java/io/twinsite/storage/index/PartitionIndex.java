@@ -1,7 +1,7 @@
 package io.twinsite.storage.index;
 
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
@@ -86,8 +86,8 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     }
 
     /** Caches the version state from {@code head}, the verified record at {@code location}, if that is live. */
-    public synchronized void restoreVersionState(long location, EncodedDocument head) {
-        long position = ScanOrder.getPosition(head.getKey());
+    public synchronized void restoreVersionState(long location, RecordView head) {
+        long position = ScanOrder.getPosition(head);
         if (tryReadEntryOfRecord(position, location)) {
             if (location == (current.inheritsAttributes ? current.contentLocation : current.metadataLocation)) {
                 current.versionState.setVersion(head);
@@ -120,7 +120,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return tryReadEntry(position, fingerprint) ? Location.getRoundedBytes(current.contentLocation) : 0;
     }
 
-    synchronized int getOrAssignNameId(EncodedDocument document) {
+    synchronized int getOrAssignNameId(RecordView document) {
         return attributeNames.getOrAssignId(document);
     }
 

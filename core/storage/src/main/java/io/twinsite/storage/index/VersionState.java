@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
+import io.twinsite.model.RecordView;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -43,7 +43,7 @@ final class VersionState {
     }
 
     /** Keeps the name ID. The version becomes unknown if {@code document} is a tombstone or does not fit. */
-    void setVersion(EncodedDocument document) {
+    void setVersion(RecordView document) {
         long east = document.getVectorEntry(Site.EAST);
         long west = document.getVectorEntry(Site.WEST);
         long cas = document.getCas();

@@ -3,31 +3,26 @@ package io.twinsite.storage.logstructured;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
-import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.Document;
-import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
-import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
+import io.twinsite.model.RecordWriter;
 import io.twinsite.storage.segment.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /**
- * One shard's memory for {@link CachedDocuments}: equal slots, each with one encoded document. It is outside the heap,
+ * One shard's memory for {@link CachedDocuments}: equal slots, each with one record. It is outside the heap,
  * and a page becomes resident only when one of its slots is used.
  */
 final class CacheSlots implements AutoCloseable {
     static final int SLOT_BYTES = 1024;
 
-    // A slot starts with the length of its key and metadata, and the length of the whole document.
-    private static final int HEAD_LENGTH_OFFSET = 0;
-    private static final int DOCUMENT_LENGTH_OFFSET = Short.BYTES;
-    private static final int DOCUMENT_OFFSET = 2 * Short.BYTES;
+    // A slot starts with the length of its record.
+    private static final int RECORD_OFFSET = Short.BYTES;
 
     private final MemorySegment memory;
     private final ByteWriter writer = new ByteWriter(SLOT_BYTES);
     private final byte[] readBuffer = new byte[SLOT_BYTES];
-    private final EncodedDocument view = new EncodedDocument();
+    private final RecordView view = new RecordView();
     private int reservedSlotCount;
 
     CacheSlots(int slotCount) {
@@ -40,62 +35,26 @@ final class CacheSlots implements AutoCloseable {
         return reservedSlotCount - slotCount;
     }
 
-    /** Returns false, and leaves the slot unchanged, if {@code document} does not fit. */
-    boolean tryWriteDocument(int slot, Document document) {
-        if (document.content().getSizeBytes() > SLOT_BYTES) {
-            return false;
+    /** Returns false, and leaves the slot unchanged, if {@code record} does not fit. Without content, it keeps the slot's. */
+    boolean tryWriteRecord(int slot, RecordView record) {
+        if (record.hasContent()) {
+            return tryWriteBytes(slot, record.getBuffer(), record.getStartOffset(), record.getRecordBytes());
         }
         writer.clear();
-        document.key().writeTo(writer);
-        document.metadata().writeTo(writer);
-        int headBytes = writer.getSize();
-        document.content().writeTo(writer);
-        return tryWriteBytes(slot, writer.getBuffer(), 0, headBytes, writer.getSize());
-    }
-
-    /** Like {@link #tryWriteDocument}. If {@code document} has no content, the slot keeps its own. */
-    boolean tryWriteEncoded(int slot, EncodedDocument document) {
-        if (!document.hasContent()) {
-            return tryReplaceHead(slot, document.getBuffer(), document.getStartOffset(), document.getHeadBytes());
-        }
-        return tryWriteBytes(
-                slot,
-                document.getBuffer(),
-                document.getStartOffset(),
-                document.getHeadBytes(),
-                document.getEncodedBytes());
-    }
-
-    /** Like {@link #tryWriteDocument}, with the content that the slot holds. */
-    boolean tryWriteMetadata(int slot, Key key, DocumentMetadata metadata) {
-        writer.clear();
-        key.writeTo(writer);
-        metadata.writeTo(writer);
-        return tryReplaceHead(slot, writer.getBuffer(), 0, writer.getSize());
-    }
-
-    boolean holdsKey(int slot, Key key) {
-        return openReader(slot, HEAD_LENGTH_OFFSET).readAndCompareBytes(key.getBytes());
+        RecordWriter.writeMerged(writer, record, record, viewDocument(slot).getContent());
+        return tryWriteBytes(slot, writer.getBuffer(), 0, writer.getSize());
     }
 
     /** Returns a view that is valid until the next call of any method. */
-    EncodedDocument viewDocument(int slot) {
-        view.wrapDocument(openReader(slot, DOCUMENT_LENGTH_OFFSET));
+    RecordView viewDocument(int slot) {
+        int length = getDocumentBytes(slot);
+        MemorySegment.copy(memory, JAVA_BYTE, (long) slot * SLOT_BYTES + RECORD_OFFSET, readBuffer, 0, length);
+        var _ = view.wrap(readBuffer, 0, length);
         return view;
     }
 
-    DocumentMetadata readMetadata(int slot) {
-        ByteReader reader = openReader(slot, HEAD_LENGTH_OFFSET);
-        reader.skipBytes(reader.readVarInt());
-        return DocumentMetadata.readFrom(reader);
-    }
-
-    Document readDocument(int slot) {
-        return Document.readFrom(openReader(slot, DOCUMENT_LENGTH_OFFSET));
-    }
-
     int getDocumentBytes(int slot) {
-        return memory.get(JAVA_SHORT, (long) slot * SLOT_BYTES + DOCUMENT_LENGTH_OFFSET);
+        return memory.get(JAVA_SHORT, (long) slot * SLOT_BYTES);
     }
 
     @Override
@@ -103,39 +62,13 @@ final class CacheSlots implements AutoCloseable {
         NativeMemory.freeMemory(memory);
     }
 
-    private boolean tryWriteBytes(int slot, byte[] source, int sourceOffset, int headBytes, int documentBytes) {
-        if (DOCUMENT_OFFSET + documentBytes > SLOT_BYTES) {
+    private boolean tryWriteBytes(int slot, byte[] source, int sourceOffset, int recordBytes) {
+        if (RECORD_OFFSET + recordBytes > SLOT_BYTES) {
             return false;
         }
         long offset = (long) slot * SLOT_BYTES;
-        setLengths(offset, headBytes, documentBytes);
-        MemorySegment.copy(source, sourceOffset, memory, JAVA_BYTE, offset + DOCUMENT_OFFSET, documentBytes);
+        memory.set(JAVA_SHORT, offset, (short) recordBytes);
+        MemorySegment.copy(source, sourceOffset, memory, JAVA_BYTE, offset + RECORD_OFFSET, recordBytes);
         return true;
-    }
-
-    private boolean tryReplaceHead(int slot, byte[] source, int sourceOffset, int headBytes) {
-        long offset = (long) slot * SLOT_BYTES;
-        int oldHeadBytes = memory.get(JAVA_SHORT, offset + HEAD_LENGTH_OFFSET);
-        int contentBytes = getDocumentBytes(slot) - oldHeadBytes;
-        if (DOCUMENT_OFFSET + headBytes + contentBytes > SLOT_BYTES) {
-            return false;
-        }
-        long headOffset = offset + DOCUMENT_OFFSET;
-        setLengths(offset, headBytes, headBytes + contentBytes);
-        MemorySegment.copy(memory, headOffset + oldHeadBytes, memory, headOffset + headBytes, contentBytes);
-        MemorySegment.copy(source, sourceOffset, memory, JAVA_BYTE, headOffset, headBytes);
-        return true;
-    }
-
-    private void setLengths(long slotOffset, int headBytes, int documentBytes) {
-        memory.set(JAVA_SHORT, slotOffset + HEAD_LENGTH_OFFSET, (short) headBytes);
-        memory.set(JAVA_SHORT, slotOffset + DOCUMENT_LENGTH_OFFSET, (short) documentBytes);
-    }
-
-    private ByteReader openReader(int slot, int lengthOffset) {
-        long offset = (long) slot * SLOT_BYTES;
-        int length = memory.get(JAVA_SHORT, offset + lengthOffset);
-        MemorySegment.copy(memory, JAVA_BYTE, offset + DOCUMENT_OFFSET, readBuffer, 0, length);
-        return new ByteReader(readBuffer, 0, length);
     }
 }

@@ -1,9 +1,13 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
+import io.twinsite.model.RecordWriter;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend.DocumentSnapshot;
@@ -31,6 +35,7 @@ final class CachedDocuments implements Documents {
     /** A cached write counts partly toward the next flush, which bounds the log that a restart must replay. */
     private static final int ABSORBED_BYTES_DIVISOR = 4;
 
+    private final int partition;
     private final Documents backing;
     private final CacheSlots slots;
     private final int firstSlot;
@@ -43,7 +48,8 @@ final class CachedDocuments implements Documents {
     private long dirtyMask;
     private long inheritingMask;
 
-    CachedDocuments(Documents backing, CacheSlots slots, UnflushedBytes unflushedBytes) {
+    CachedDocuments(int partition, Documents backing, CacheSlots slots, UnflushedBytes unflushedBytes) {
+        this.partition = partition;
         this.backing = backing;
         this.slots = slots;
         this.firstSlot = slots.reserveSlots(SLOT_COUNT);
@@ -53,13 +59,17 @@ final class CachedDocuments implements Documents {
     @Override
     public @Nullable DocumentMetadata getMetadata(Key key) {
         int slot = findSlot(key);
-        return slot == MISS ? backing.getMetadata(key) : completeMetadata(key, slots.readMetadata(firstSlot + slot));
+        return slot == MISS
+                ? backing.getMetadata(key)
+                : completeMetadata(key, slots.viewDocument(firstSlot + slot).decodeMetadata());
     }
 
     @Override
     public @Nullable DocumentMetadata findCachedMetadata(Key key) {
         int slot = findSlot(key);
-        return slot == MISS ? backing.findCachedMetadata(key) : slots.readMetadata(firstSlot + slot);
+        return slot == MISS
+                ? backing.findCachedMetadata(key)
+                : slots.viewDocument(firstSlot + slot).decodeMetadata();
     }
 
     @Override
@@ -93,10 +103,10 @@ final class CachedDocuments implements Documents {
     public void putDocument(Document document) {
         Key key = document.key();
         DocumentMetadata metadata = document.metadata();
-        if (metadata.inheritsAttributes() && holdsAttributes(key)) {
+        if (document.content().getSizeBytes() <= CacheSlots.SLOT_BYTES) {
+            putEncoded(encodeRecord(key, metadata, new ContentView().wrap(document.content())));
+        } else if (metadata.inheritsAttributes() && holdsAttributes(key)) {
             putDocument(new Document(key, metadata.withAttributesOf(getMetadata(key)), document.content()));
-        } else if (admitKey(key) && slots.tryWriteDocument(firstSlot + getHomeSlot(key), document)) {
-            markWritten(key, metadata.inheritsAttributes());
         } else {
             discardKey(key);
             backing.putDocument(document);
@@ -105,31 +115,29 @@ final class CachedDocuments implements Documents {
 
     @Override
     public void putMetadata(Key key, DocumentMetadata metadata) {
-        int slot = findSlot(key);
-        if (slot == MISS) {
-            backing.putMetadata(key, metadata);
-        } else if (admitKey(key) && slots.tryWriteMetadata(firstSlot + slot, key, metadata)) {
-            markWritten(key, /* inheritsAttributes= */ false);
-        } else {
-            putDocument(new Document(
-                    key, metadata, slots.readDocument(firstSlot + slot).content()));
-        }
+        putEncoded(encodeRecord(key, metadata, null));
     }
 
     @Override
-    public void putEncoded(EncodedDocument document) {
+    public void putEncoded(RecordView document) {
         Key key = document.getKey();
         if (!document.hasContent() && findSlot(key) == MISS) {
             backing.putEncoded(document);
         } else if (document.inheritsAttributes() && holdsAttributes(key)) {
-            putDocument(document.decodeDocument());
-        } else if (admitKey(key) && slots.tryWriteEncoded(firstSlot + getHomeSlot(key), document)) {
+            putDocument(new Document(
+                    key,
+                    document.decodeMetadata().withAttributesOf(getMetadata(key)),
+                    document.getContent().decodeContent()));
+        } else if (admitKey(key) && slots.tryWriteRecord(firstSlot + getHomeSlot(key), document)) {
             markWritten(key, document.inheritsAttributes());
         } else if (document.hasContent()) {
             discardKey(key);
             backing.putEncoded(document);
         } else {
-            putMetadata(key, document.decodeMetadata());
+            putDocument(new Document(
+                    key,
+                    document.decodeMetadata(),
+                    slots.viewDocument(firstSlot + findSlot(key)).getContent().decodeContent()));
         }
     }
 
@@ -229,11 +237,17 @@ final class CachedDocuments implements Documents {
         return isRepeated;
     }
 
+    private RecordView encodeRecord(Key key, DocumentMetadata metadata, @Nullable ContentView content) {
+        var writer = new ByteWriter();
+        RecordWriter.writeRecord(writer, partition, key, metadata, content);
+        return new RecordView().wrap(new ByteReader(writer.getBuffer(), 0, writer.getSize()));
+    }
+
     private int findSlot(Key key) {
         int slot = getHomeSlot(key);
         boolean isHit = (occupiedMask & 1L << slot) != 0
                 && hashes[2 * slot] == key.hashCode()
-                && slots.holdsKey(firstSlot + slot, key);
+                && slots.viewDocument(firstSlot + slot).hasKey(key);
         return isHit ? slot : MISS;
     }
 
@@ -246,7 +260,7 @@ final class CachedDocuments implements Documents {
     }
 
     private Document readDocument(int slot) {
-        Document document = slots.readDocument(firstSlot + slot);
+        Document document = slots.viewDocument(firstSlot + slot).decodeDocument();
         return document.metadata().inheritsAttributes()
                 ? new Document(
                         document.key(), completeMetadata(document.key(), document.metadata()), document.content())

@@ -4,6 +4,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.StoredDocument;
@@ -81,6 +82,11 @@ final class DocumentReader {
 
     long computeFingerprint(Key key) {
         return shared.fingerprintHasher().hashBytesToLong(key.getBytes());
+    }
+
+    long computeFingerprint(RecordView record) {
+        return shared.fingerprintHasher()
+                .hashBytesToLong(record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
     }
 
     private Content readContent(Key key, IndexEntry entry, boolean includesBody) {

@@ -4,8 +4,8 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
@@ -54,7 +54,7 @@ final class SegmentBackend implements DocumentBackend {
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
         var documents = new SegmentDocuments(partition, unflushedBytes);
-        return new CachedDocuments(documents, cacheSlots, unflushedBytes);
+        return new CachedDocuments(partition, documents, cacheSlots, unflushedBytes);
     }
 
     @Override
@@ -146,13 +146,15 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
-        public void putEncoded(EncodedDocument document) {
-            ByteWriter head = codec.encodeHead(partition, document);
-            unflushedBytes.addBytes((long) head.getSize() + document.getBodyBytes());
-            long location = appender.appendRecord(
-                    head, document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
+        public void putEncoded(RecordView record) {
+            if (record.getPartition() != partition) {
+                throw new IllegalArgumentException("the record belongs to another partition: partition=%d, expected=%d"
+                        .formatted(record.getPartition(), partition));
+            }
+            unflushedBytes.addBytes(record.getRecordBytes());
+            long location = appender.appendRecord(record);
             updateQueue.enqueueRecord(
-                    partition, computeFingerprint(document.getKey()), location, document.hasContent(), document);
+                    partition, reader.computeFingerprint(record), location, record.hasContent(), record);
         }
 
         @Override
@@ -247,7 +249,7 @@ final class SegmentBackend implements DocumentBackend {
             unflushedBytes.addBytes((long) head.getSize() + body.length);
             long location = appender.appendRecord(head, body);
             updateQueue.enqueueRecord(
-                    partition, computeFingerprint(key), location, content != null, codec.viewEncodedHead(key));
+                    partition, computeFingerprint(key), location, content != null, codec.viewEncodedHead());
         }
 
         private @Nullable IndexEntry findReadableEntry(Key key, boolean includesContent) {

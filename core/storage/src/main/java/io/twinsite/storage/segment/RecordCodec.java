@@ -1,13 +1,17 @@
 package io.twinsite.storage.segment;
 
+import static io.twinsite.model.RecordFormat.FIXED_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Checksums;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.EncodedDocument;
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordFormat;
+import io.twinsite.model.RecordView;
+import io.twinsite.model.RecordWriter;
 import io.twinsite.storage.ScanOrder;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -19,19 +23,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes and verifies records, with buffers that belong to one thread.
  *
- * <p>A record is a head (checksum, head length, body length, body checksum, partition, key, metadata, and optional
- * content with an empty body) followed by the body. The two checksums let a read skip the body.
+ * <p>The format is that of {@link RecordView}. Its two checksums let a read skip the body.
  *
  * <p>Since release 0.2.0, a record is <em>bound</em> to its location: its head's checksum
  * is XORed with a hash of the segment ID and the offset. A record that remains from a recycled file's previous use
  * therefore reads as damaged, even if it has the expected key and size.
  */
 public final class RecordCodec {
-    private static final int HEAD_BYTES_OFFSET = 4;
-    private static final int BODY_BYTES_OFFSET = 8;
-    private static final int BODY_CHECKSUM_OFFSET = 12;
-    private static final int FIXED_BYTES = 16;
-    private static final byte[] BLANK_FIXED_FIELDS = new byte[FIXED_BYTES];
     private static final int MAX_REUSED_BUFFER_BYTES = 128 << 10;
     private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -39,103 +37,74 @@ public final class RecordCodec {
     private final ByteWriter writer = new ByteWriter();
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
-    private final EncodedDocument headView = new EncodedDocument();
+    private final RecordView headView = new RecordView();
     private final CRC32C crc = new CRC32C();
     // The head that was read last, which the next copy overwrites, and its fixed fields.
     private byte[] headBuffer = reusedBuffer;
     private int headChecksum;
     private int headBytes;
     private int bodyBytes;
-    private int bodyChecksum;
 
     /** The identity and the size of a record whose head was verified. */
     public record RawRecord(int partition, Key key, int sizeBytes) {}
 
     /** Returns a record's head, which is valid until the next call. The body of {@code content} must follow it. */
     public ByteWriter encodeHead(int partition, Key key, DocumentMetadata metadata, @Nullable Content content) {
-        startHead(partition);
-        key.writeTo(writer);
-        metadata.writeTo(writer);
-        if (content != null) {
-            content.writeWithBody(Content.EMPTY.body(), writer);
-        }
-        byte[] body = (content == null ? Content.EMPTY : content).body();
-        return finishHead(body, 0, body.length);
-    }
-
-    /** Returns the same head for a document that is already encoded. */
-    public ByteWriter encodeHead(int partition, EncodedDocument document) {
-        startHead(partition);
-        document.writeWithoutBody(writer);
-        return finishHead(document.getBuffer(), document.getBodyOffset(), document.getBodyBytes());
-    }
-
-    /** Views the metadata of the head that was encoded last, which belongs to {@code key}, until the next call. */
-    public EncodedDocument viewEncodedHead(Key key) {
-        var head = new ByteReader(writer.getBuffer(), FIXED_BYTES, writer.getSize() - FIXED_BYTES);
-        head.readVarInt();
-        int keyOffset = head.getPosition();
-        head.skipBytes(head.readVarInt());
-        headView.wrapMetadata(key, keyOffset, head);
-        return headView;
-    }
-
-    /** Verifies the head at {@code location}, and views its key and metadata until the next call. */
-    public EncodedDocument viewStoredHead(Segment segment, long location) {
-        ByteReader head = readIndexedHead(segment, location);
-        head.readVarInt();
-        headView.wrapMetadata(head);
-        return headView;
-    }
-
-    private void startHead(int partition) {
         writer.clear();
-        writer.writeRaw(BLANK_FIXED_FIELDS, 0, FIXED_BYTES);
-        writer.writeVarLong(partition);
+        RecordWriter.writeHead(
+                writer, partition, key, metadata, content == null ? null : new ContentView().wrap(content));
+        return writer;
     }
 
-    private ByteWriter finishHead(byte[] bodyBuffer, int bodyOffset, int bodyLength) {
-        int encodedBytes = writer.getSize();
-        writer.setInt(HEAD_BYTES_OFFSET, encodedBytes);
-        writer.setInt(BODY_BYTES_OFFSET, bodyLength);
-        writer.setInt(BODY_CHECKSUM_OFFSET, computeChecksum(bodyBuffer, bodyOffset, bodyLength));
-        writer.setInt(0, computeChecksum(writer.getBuffer(), Integer.BYTES, encodedBytes - Integer.BYTES));
-        return writer;
+    /** Views the head that was encoded last, until the next call. */
+    public RecordView viewEncodedHead() {
+        return headView.wrapHead(writer.getBuffer(), 0, writer.getSize());
+    }
+
+    /** Verifies the head at {@code location}, and views it until the next call. */
+    public RecordView viewStoredHead(Segment segment, long location) {
+        // The caller has loaded only this record, so a damaged length must not lead beyond it.
+        RecordView head = readHead(segment, Location.getOffset(location), Location.getRoundedBytes(location));
+        if (!matchesLocation(segment, location)) {
+            throw segment.reportDamage(Location.getOffset(location));
+        }
+        return head;
     }
 
     /** Reads the metadata at {@code location}, and verifies that the record belongs to {@code key}. */
     public DocumentMetadata readMetadata(Segment segment, long location, Key key) {
-        return DocumentMetadata.readFrom(readHeadOfKey(segment, location, key));
+        return readHeadOfKey(segment, location, key).decodeMetadata();
     }
 
     /** Reads the content at {@code location}, and verifies that the record belongs to {@code key}. */
     public Content readContent(Segment segment, long location, Key key) {
         int offset = Location.getOffset(location);
 
-        Content content = readContentOfHead(segment, location, key);
+        RecordView head = readHeadOfKey(segment, location, key);
         byte[] body = new byte[bodyBytes];
         copyBytes(segment, offset + headBytes, body, bodyBytes);
-        if (computeChecksum(body, 0, bodyBytes) != bodyChecksum) {
+        if (Checksums.computeCrc32c(body, 0, bodyBytes) != head.getBodyChecksum()) {
             throw segment.reportDamage(offset);
         }
-        return content.withBody(body);
+        return head.getContent().decodeWithBody(body);
     }
 
     /** Like {@link #readContent}, but reads only the head. */
     public Content readContentWithoutBody(Segment segment, long location, Key key) {
-        return readContentOfHead(segment, location, key).omitBody();
+        return readHeadOfKey(segment, location, key)
+                .getContent()
+                .decodeWithBody(Content.EMPTY.body())
+                .omitBody();
     }
 
     public Key readKey(Segment segment, long location) {
-        ByteReader head = readIndexedHead(segment, location);
-        head.readVarInt();
-        return Key.readFrom(head);
+        return viewStoredHead(segment, location).getKey();
     }
 
     /** Verifies only the head. The caller has loaded the record with {@link Segment#loadPrefix}. */
     public RawRecord readRawRecord(Segment segment, int offset) {
-        ByteReader head = readHead(segment, offset, Location.MAX_SEGMENT_BYTES);
-        return new RawRecord(head.readVarInt(), Key.readFrom(head), headBytes + bodyBytes);
+        RecordView head = readHead(segment, offset, Location.MAX_SEGMENT_BYTES);
+        return new RawRecord(head.getPartition(), head.getKey(), headBytes + bodyBytes);
     }
 
     /**
@@ -175,6 +144,8 @@ public final class RecordCodec {
     }
 
     private void readBody(Segment segment, int offset, @Nullable MemorySegment recordCopy) {
+        // The loop overwrites the head.
+        int bodyChecksum = headView.getBodyChecksum();
         crc.reset();
         for (int checkedBytes = 0; checkedBytes < bodyBytes; checkedBytes += reusedBuffer.length) {
             int length = Math.min(reusedBuffer.length, bodyBytes - checkedBytes);
@@ -189,26 +160,9 @@ public final class RecordCodec {
         }
     }
 
-    private Content readContentOfHead(Segment segment, long location, Key key) {
-        ByteReader head = readHeadOfKey(segment, location, key);
-        DocumentMetadata.skipEncoding(head);
-        return Content.readFrom(head);
-    }
-
-    /** Returns a reader at the metadata. */
-    private ByteReader readHeadOfKey(Segment segment, long location, Key key) {
-        ByteReader head = readIndexedHead(segment, location);
-        head.readVarInt();
-        if (!head.readAndCompareBytes(key.getBytes())) {
-            throw segment.reportDamage(Location.getOffset(location));
-        }
-        return head;
-    }
-
-    private ByteReader readIndexedHead(Segment segment, long location) {
-        // The caller has loaded only this record, so a damaged length must not lead beyond it.
-        ByteReader head = readHead(segment, Location.getOffset(location), Location.getRoundedBytes(location));
-        if (!matchesLocation(segment, location)) {
+    private RecordView readHeadOfKey(Segment segment, long location, Key key) {
+        RecordView head = viewStoredHead(segment, location);
+        if (!head.hasKey(key)) {
             throw segment.reportDamage(Location.getOffset(location));
         }
         return head;
@@ -219,13 +173,11 @@ public final class RecordCodec {
                 == Location.encodeLocation(segment.getId(), Location.getOffset(location), headBytes + bodyBytes);
     }
 
-    /** Returns a reader at the partition. */
-    private ByteReader readHead(Segment segment, int offset, int maxRecordBytes) {
+    private RecordView readHead(Segment segment, int offset, int maxRecordBytes) {
         copyBytes(segment, offset, reusedBuffer, FIXED_BYTES);
-        int storedChecksum = reusedView.clear().getInt(0);
-        headBytes = reusedView.getInt(HEAD_BYTES_OFFSET);
-        bodyBytes = reusedView.getInt(BODY_BYTES_OFFSET);
-        bodyChecksum = reusedView.getInt(BODY_CHECKSUM_OFFSET);
+        int storedChecksum = RecordFormat.getHeadChecksum(reusedBuffer, 0);
+        headBytes = RecordFormat.getHeadBytes(reusedBuffer, 0);
+        bodyBytes = RecordFormat.getBodyBytes(reusedBuffer, 0);
         if (headBytes < FIXED_BYTES
                 || bodyBytes < 0
                 || (long) headBytes + bodyBytes > maxRecordBytes
@@ -234,11 +186,11 @@ public final class RecordCodec {
         }
         headBuffer = headBytes <= reusedBuffer.length ? reusedBuffer : new byte[headBytes];
         copyBytes(segment, offset, headBuffer, headBytes);
-        headChecksum = computeChecksum(headBuffer, Integer.BYTES, headBytes - Integer.BYTES);
+        headChecksum = RecordFormat.computeHeadChecksum(headBuffer, 0, headBytes);
         if (storedChecksum != headChecksum && storedChecksum != (headChecksum ^ computeChecksumMask(segment, offset))) {
             throw segment.reportDamage(offset);
         }
-        return new ByteReader(headBuffer, FIXED_BYTES, headBytes - FIXED_BYTES);
+        return headView.wrapHead(headBuffer, 0, headBytes);
     }
 
     private void copyBytes(Segment segment, int offset, byte[] target, int length) {
@@ -249,11 +201,5 @@ public final class RecordCodec {
     private static int computeChecksumMask(Segment segment, int offset) {
         long address = (long) segment.getId() * Location.MAX_SEGMENT_BYTES + offset;
         return (int) ((address * FIBONACCI_MULTIPLIER) >>> Integer.SIZE) | 1;
-    }
-
-    private int computeChecksum(byte[] bytes, int offset, int length) {
-        crc.reset();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 }

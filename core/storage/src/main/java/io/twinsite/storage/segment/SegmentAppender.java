@@ -1,6 +1,8 @@
 package io.twinsite.storage.segment;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -34,13 +36,17 @@ public final class SegmentAppender implements AutoCloseable {
 
     /** Returns the record's location. Performs no I/O. */
     public long appendRecord(ByteWriter head, byte[] body) {
-        return appendRecord(head, body, 0, body.length);
+        return appendRecord(head.getBuffer(), 0, head.getSize(), body);
     }
 
-    /** Appends a record whose body is a range of {@code bodyBuffer}. */
-    public long appendRecord(ByteWriter head, byte[] bodyBuffer, int bodyOffset, int bodyBytes) {
+    /** Copies a record whose body follows its head. */
+    public long appendRecord(RecordView record) {
+        return appendRecord(record.getBuffer(), record.getStartOffset(), record.getRecordBytes(), Content.EMPTY.body());
+    }
+
+    private long appendRecord(byte[] prefixBuffer, int prefixOffset, int prefixBytes, byte[] suffix) {
         Segment segment = openSegment;
-        if (segment == null || segment.getAppendOffset() + head.getSize() + bodyBytes > segmentBytes) {
+        if (segment == null || segment.getAppendOffset() + prefixBytes + suffix.length > segmentBytes) {
             MemorySegment buffer = spareBuffers.isEmpty()
                     ? NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES)
                     : spareBuffers.pop();
@@ -50,10 +56,9 @@ public final class SegmentAppender implements AutoCloseable {
         }
         MemorySegment data = segment.getData();
         int offset = segment.getAppendOffset();
-        MemorySegment.copy(head.getBuffer(), 0, data, ValueLayout.JAVA_BYTE, offset, head.getSize());
-        MemorySegment.copy(
-                bodyBuffer, bodyOffset, data, ValueLayout.JAVA_BYTE, (long) offset + head.getSize(), bodyBytes);
-        return RecordCodec.bindRecord(segment, segment.commitRecord(head.getSize() + bodyBytes));
+        MemorySegment.copy(prefixBuffer, prefixOffset, data, ValueLayout.JAVA_BYTE, offset, prefixBytes);
+        MemorySegment.copy(suffix, 0, data, ValueLayout.JAVA_BYTE, (long) offset + prefixBytes, suffix.length);
+        return RecordCodec.bindRecord(segment, segment.commitRecord(prefixBytes + suffix.length));
     }
 
     /** Adds the file writes to {@code flush}. They are synced before the index entries that refer to them commit. */

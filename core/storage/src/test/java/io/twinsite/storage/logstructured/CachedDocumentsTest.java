@@ -26,7 +26,7 @@ class CachedDocumentsTest {
     private final MemoryKeyValueStore store = new MemoryKeyValueStore();
     private final Documents backing = new KeyValueDocuments(0, store, new UnflushedBytes());
     private final CacheSlots slots = new CacheSlots(CachedDocuments.SLOT_COUNT);
-    private final Documents cache = new CachedDocuments(backing, slots, new UnflushedBytes());
+    private final Documents cache = new CachedDocuments(0, backing, slots, new UnflushedBytes());
 
     @AfterEach
     void closeSlots() {
@@ -108,7 +108,7 @@ class CachedDocumentsTest {
         } else if (operation < 100) {
             table.removeDocument(document.key());
         } else if (operation % 2 == 0) {
-            table.putEncoded(PartitionModel.encodeDocument(document, /* includesContent= */ operation >= 350));
+            table.putEncoded(PartitionModel.encodeDocument(0, document, /* includesContent= */ operation >= 350));
         } else if (operation < 350) {
             table.putMetadata(document.key(), document.metadata());
         } else {

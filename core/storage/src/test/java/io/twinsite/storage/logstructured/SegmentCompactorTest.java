@@ -125,7 +125,6 @@ class SegmentCompactorTest {
                 partition, document.key(), document.metadata(), hasContent ? document.content() : null);
         long location =
                 appender.appendRecord(head, hasContent ? document.content().body() : new byte[0]);
-        queue.enqueueRecord(
-                partition, document.key().hashCode(), location, hasContent, codec.viewEncodedHead(document.key()));
+        queue.enqueueRecord(partition, document.key().hashCode(), location, hasContent, codec.viewEncodedHead());
     }
 }

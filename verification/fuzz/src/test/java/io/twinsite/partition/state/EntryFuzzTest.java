@@ -3,22 +3,33 @@ package io.twinsite.partition.state;
 import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import java.util.ArrayList;
+import io.twinsite.model.RecordView;
+import io.twinsite.partition.migration.ReleasedEntries;
 
 class EntryFuzzTest {
     @FuzzTest
     void decodesEntry(byte[] input) {
         assertRefusedOrStable(input, entry -> {
             var header = new PartitionHeader();
-            ByteReader reader = EntryCodec.readHeader(entry, header);
-            var effects = new ArrayList<Effect>();
-            while (reader.hasRemaining()) {
-                effects.add(EntryCodec.readEffect(reader));
-            }
+            var effects = new EffectReader(EntryCodec.readHeader(ReleasedEntries.convertEntry(0, entry), header));
+            var record = new RecordView();
             var writer = new ByteWriter();
-            EntryCodec.writeEntry(new PartitionHeader(), header, effects, writer);
+            EntryCodec.writeHeader(new PartitionHeader(), header, writer);
+            while (effects.hasNext()) {
+                var effect = effects.readNext(record);
+                if (effect == null) {
+                    EntryCodec.writeEffect(effects.getEffect(), writer);
+                    continue;
+                }
+                var content = record.hasContent() ? record.getContent() : null;
+                EntryCodec.writeDocumentEffect(
+                        effect, record.getPartition(), record.getKey(), record.decodeMetadata(), content, writer);
+                if (effect == DocumentEffect.LOCAL_WRITE) {
+                    EntryCodec.writeStreamPosition(effects.getSequence(), effects.getCreatedMillis(), writer);
+                }
+            }
+
             return writer.toByteArray();
         });
     }
