@@ -27,10 +27,8 @@ An attempt without the record passed the first history's test, and in the second
 silently (`recordsUndeletedDocumentThatBothSitesHadLost`). To tell them apart, a rebuild would have to copy the ancestry of the
 other site's branches, which the stream does not carry. That was not tried. If the older copy in the second history
 holds no write at all, the sites start as a new pair and know of no loss. An independent test of that variant on real processes dropped v without a record.
-That is open, and no fix was tried; `recordsUndeletedDocumentThatPrecedesNewPair` is expected to fail.
 
 Without the delete, the same test left each site with only its own document. A source takes every branch of a lower generation
-for its own ancestor, and neither position was beyond the other's end, so no merge started. That is open too, no fix was tried,
-and `convergesAfterRestoreOfBackupThatPrecedesNewPair` is expected to fail.
+for its own ancestor, and neither position was beyond the other's end, so no merge started. Both are [fixed](abandoned-stream-forks.md).
 
 **Test.** `RepeatedRecoveryTest`.

@@ -48,6 +48,11 @@ public record StreamOffer(
                 hasPredecessor ? new Predecessor(reader.readVarLong(), reader.readVarLong()) : null);
     }
 
+    /** Returns the latest branch that the source has logged. */
+    public long getLoggedBranchId() {
+        return predecessor == null ? branchId : predecessor.branchId();
+    }
+
     public boolean requestsReverseSequence() {
         return streamId == INITIAL_STREAM_ID && startSequence == REVERSE_SEQUENCE_REQUEST;
     }

@@ -5,12 +5,10 @@ import static io.twinsite.model.StreamOffer.getGeneration;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
-import io.twinsite.storage.CorruptionException;
-import io.twinsite.storage.PendingLoads;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the sequence after which each leadership of the other site continued its stream, by stream ID and generation.
@@ -23,15 +21,22 @@ public final class InboundBranches {
     private static final byte ROW_PREFIX = 4;
 
     private final LeaderState state;
-    private final PendingLoads loads = new PendingLoads();
+    private final BranchTree tree;
 
     public InboundBranches(LeaderState state) {
         this.state = state;
+        this.tree = BranchTree.ofInboundStream(state);
     }
 
     /** Stores the start of an accepted offer's branch, unless a branch of that generation or a later one has sent. */
     public void recordBranch(StreamOffer offer) {
         var predecessor = offer.predecessor();
+        if (predecessor != null) {
+            tree.addBranch(offer.branchId(), predecessor);
+        } else if (state.getValue(HeaderField.CHECKPOINT) == 0 && offer.trimmedSequence() == 0) {
+            // This side may have lost the first offer, and receives the whole stream from this branch.
+            tree.addBranch(offer.branchId(), new StreamOffer.Predecessor(StreamPosition.NO_BRANCH, 0));
+        }
         long generation = getGeneration(offer.branchId());
         if (predecessor != null && generation > getGeneration(state.getValue(HeaderField.INBOUND_BRANCH_ID))) {
             var value = new ByteWriter();
@@ -42,22 +47,27 @@ public final class InboundBranches {
     }
 
     /**
-     * Returns the sequence up to which the stream that {@code offer} replaces held the same mutations as the source, or null
-     * if the rows are loading or damaged.
+     * Returns the highest checkpoint that this side may keep if it adopts the stream of {@code offer}. A result below the
+     * trimmed sequence means that this side has received another fork than the source's.
      */
-    public @Nullable Long tryFindSharedSequence(StreamOffer offer) {
-        try {
-            return loads.tryRead(state.getContext().getStorage(), () -> findSharedSequence(offer));
-        } catch (CorruptionException damage) {
-            state.reportDamage(damage);
-            return null;
+    public long findSharedSequence(StreamOffer offer) {
+        if (offer.streamId() <= state.getValue(HeaderField.INBOUND_STREAM_ID)) {
+            return offer.startSequence();
         }
+        // If the checkpoint comes from a stream that the source has forgotten, any retained entry may be new.
+        boolean isSharedStream = state.getValue(HeaderField.RECEIVED_STREAM_ID) <= offer.verifiedStreamId();
+        long sharedSequence = tree.findSharedSequence(
+                state.getValue(HeaderField.INBOUND_BRANCH_ID),
+                offer.getLoggedBranchId(),
+                isSharedStream ? findPredecessorEnd(offer) : offer.trimmedSequence());
+        return sharedSequence == BranchTree.UNRELATED ? 0 : sharedSequence;
     }
 
-    private long findSharedSequence(StreamOffer offer) {
+    // The tree cannot follow the branches of release 0.3.0, whose renewals change the low half of their IDs.
+    private long findPredecessorEnd(StreamOffer offer) {
         long sharedSequence = offer.startSequence();
         var predecessor = offer.predecessor();
-        if (predecessor == null || offer.streamId() <= state.getValue(HeaderField.INBOUND_STREAM_ID)) {
+        if (predecessor == null) {
             return sharedSequence;
         }
         // The successor has the same generation if the entry that logged the predecessor was uncommitted too.

@@ -1,12 +1,15 @@
 package io.twinsite.partition.recovery;
 
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the final checkpoint of each inbound stream that the other site has replaced.
+ * Stores the final checkpoint and its branch for each inbound stream that the other site has replaced.
  *
  * <p>Adopting the stream of an older copy lowers the checkpoint. If the other site then returns to a newer copy, its
  * log is trimmed beyond that checkpoint although this side has lost nothing.
@@ -27,19 +30,39 @@ public final class ReplacedStreams {
             state.putRecord(
                     Table.REPLACED_STREAMS,
                     encodeLong(state.getValue(HeaderField.INBOUND_STREAM_ID)),
-                    encodeLong(checkpoint));
+                    ByteBuffer.allocate(2 * Long.BYTES)
+                            .putLong(checkpoint)
+                            .putLong(state.getValue(HeaderField.INBOUND_BRANCH_ID))
+                            .array());
         }
     }
 
-    /** Returns whether this side had received the replaced stream {@code streamId} up to {@code sequence}. */
-    public boolean hasReceivedSequence(long streamId, long sequence) {
-        byte[] value = state.getRecord(Table.REPLACED_STREAMS, encodeLong(streamId));
-        return value != null && ByteBuffer.wrap(value).getLong() >= sequence;
+    /** Returns whether this side had received, under a replaced ID, the mutations that {@code source} has trimmed. */
+    public boolean hasReceivedTrimmedMutations(StreamOffer source) {
+        StreamPosition position = findFinalPosition(source.verifiedStreamId());
+        return position != null
+                && BranchTree.ofInboundStream(state)
+                                .findSharedSequence(
+                                        position.branchId(), source.getLoggedBranchId(), position.checkpoint())
+                        >= source.trimmedSequence();
     }
 
-    /** Returns whether this side is known to have missed mutations of {@code streamId} up to {@code sequence}. */
+    /** Returns whether the replaced stream {@code streamId} is known to have ended here before {@code sequence}. */
     public boolean hasMissedSequence(long streamId, long sequence) {
-        return !hasReceivedSequence(streamId, sequence) && hasReceivedSequence(streamId, 0);
+        StreamPosition position = findFinalPosition(streamId);
+        return position != null && position.checkpoint() < sequence;
+    }
+
+    // The rows of release 0.3.0 have no branch.
+    private @Nullable StreamPosition findFinalPosition(long streamId) {
+        byte[] value = state.getRecord(Table.REPLACED_STREAMS, encodeLong(streamId));
+        if (value == null) {
+            return null;
+        }
+        var buffer = ByteBuffer.wrap(value);
+        long checkpoint = buffer.getLong();
+        return new StreamPosition(
+                streamId, buffer.hasRemaining() ? buffer.getLong() : StreamPosition.NO_BRANCH, checkpoint);
     }
 
     private static byte[] encodeLong(long value) {

@@ -15,7 +15,8 @@ import io.twinsite.partition.state.PartitionHeader;
  *
  * <p>Each leadership is a branch, and the target stores the branch that sent its checkpoint. Restored disks always get
  * a new leader, so the last logged branch ends exactly where the copy was taken. A target that is beyond that end, or
- * on a later branch, holds mutations that this side has lost, however much this side has written since.
+ * on a later branch, holds mutations that this side has lost, however much this side has written since. So
+ * does one whose earlier branch is not an ancestor in the {@link BranchTree}.
  *
  * <p>Stream and branch IDs hold a generation in their high half and random bits in their low half.
  */
@@ -31,11 +32,13 @@ public final class StreamIdentity {
 
     private final LeaderState state;
     private final boolean hasStartedConfirmed;
+    private final BranchTree tree;
     private long branchId;
 
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
         this.state = state;
+        this.tree = BranchTree.ofOutboundStream(state);
         this.branchId = Math.max(createIdAfter(state.getValue(HeaderField.BRANCH_ID)), EMPTY_BRANCH_ID + 1);
         this.hasStartedConfirmed = !state.getLog().isHistoryUnconfirmed();
         if (!hasStartedConfirmed && state.getValue(HeaderField.IS_HISTORY_CONFIRMED)) {
@@ -96,7 +99,7 @@ public final class StreamIdentity {
                         ? StreamOffer.REVERSE_SEQUENCE_REQUEST
                         : state.getCommitted().getHeader().getValue(HeaderField.STREAM_START),
                 state.getValue(HeaderField.TRIMMED_SEQUENCE),
-                hasPredecessor ? new StreamOffer.Predecessor(loggedBranchId, getLoggedBranchEnd()) : null);
+                hasPredecessor ? getPredecessor() : null);
     }
 
     /** Returns whether {@code position}, or a forced recovery of the Raft group, shows that this side went backward. */
@@ -112,8 +115,7 @@ public final class StreamIdentity {
         return isBeyondHistory(progress.inbound())
                 || (source.streamId() >= state.getValue(HeaderField.INBOUND_STREAM_ID)
                         && source.trimmedSequence() > state.getValue(HeaderField.CHECKPOINT)
-                        && !new ReplacedStreams(state)
-                                .hasReceivedSequence(source.verifiedStreamId(), source.trimmedSequence()));
+                        && !new ReplacedStreams(state).hasReceivedTrimmedMutations(source));
     }
 
     public static StreamProgress describeProgress(PartitionHeader header) {
@@ -136,10 +138,14 @@ public final class StreamIdentity {
             return position.streamId() > streamId;
         }
         long loggedBranchId = state.getValue(HeaderField.BRANCH_ID);
-        // A branch is logged only after the target was found in this history, so every older branch belongs to it.
-        boolean isKnownBranch = position.branchId() == loggedBranchId
-                || getGeneration(position.branchId()) < getGeneration(loggedBranchId);
-        return !isKnownBranch || position.checkpoint() > getLoggedBranchEnd();
+        if (position.branchId() != loggedBranchId
+                && getGeneration(position.branchId()) >= getGeneration(loggedBranchId)) {
+            return true;
+        }
+        long sharedSequence = position.branchId() == StreamPosition.NO_BRANCH
+                ? getLoggedBranchEnd()
+                : tree.findSharedSequence(loggedBranchId, position.branchId(), getLoggedBranchEnd());
+        return position.checkpoint() > sharedSequence;
     }
 
     /** Returns whether this leadership has found the target's position in the present stream's history. */
@@ -158,6 +164,7 @@ public final class StreamIdentity {
     public void logBranch() {
         state.raiseValue(HeaderField.VERIFIED_STREAM_ID, state.getValue(HeaderField.OUTBOUND_STREAM_ID));
         if (state.getValue(HeaderField.BRANCH_ID) != branchId) {
+            tree.addBranch(branchId, getPredecessor());
             state.setValue(HeaderField.BRANCH_ID, branchId);
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);
         }
@@ -165,7 +172,7 @@ public final class StreamIdentity {
 
     /** Logs the next generation of this leadership's branch, and returns its ID. Requires {@link #isTargetVerified}. */
     long renewBranch() {
-        branchId = createIdAfter(branchId);
+        branchId += 1L << Integer.SIZE;
         state.setValue(HeaderField.BRANCH_ID, branchId);
         return branchId;
     }
@@ -196,6 +203,10 @@ public final class StreamIdentity {
         state.setValue(HeaderField.OUTBOUND_STREAM_ID, hasStartedEmpty ? streamId | STARTED_EMPTY_FLAG : streamId);
         state.setValue(HeaderField.STREAM_START, getLoggedBranchEnd());
         state.setValue(HeaderField.RECOVERY_EPOCH, state.getLog().getRecoveryEpoch());
+    }
+
+    private StreamOffer.Predecessor getPredecessor() {
+        return new StreamOffer.Predecessor(state.getValue(HeaderField.BRANCH_ID), getLoggedBranchEnd());
     }
 
     /** Returns the highest sequence that this history can have sent. */

@@ -16,6 +16,7 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.HandshakeReader;
 import io.twinsite.partition.recovery.InboundBranches;
 import io.twinsite.partition.recovery.MergeCoordinator;
 import io.twinsite.partition.recovery.MergeState;
@@ -28,7 +29,6 @@ import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.NotResidentException;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * and one at or below the checkpoint is ignored. Calls with no client request or flush between them share one entry.
  */
 public final class InboundStream {
-    private static final long LOAD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
     private final LeaderState state;
     private final DocumentWriter documents;
     private final DamageGuard damageGuard;
@@ -52,9 +50,9 @@ public final class InboundStream {
     private final FirstHandshake firstHandshake;
     private final ReplacedStreams replacedStreams;
     private final InboundBranches inboundBranches;
+    private final HandshakeReader handshakeReader;
     private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
-    private long offerCount;
 
     /**
      * The answer to a metadata read.
@@ -87,27 +85,23 @@ public final class InboundStream {
         this.firstHandshake = firstHandshake;
         this.replacedStreams = new ReplacedStreams(state);
         this.inboundBranches = new InboundBranches(state);
+        this.handshakeReader = new HandshakeReader(state);
         this.merge = new MergeState(state);
     }
 
     /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
     public void openStream(StreamOffer offer, Consumer<StreamPosition> callback) {
-        long offerNumber = ++offerCount;
+        long handshakeNumber = handshakeReader.startHandshake();
         state.getLog().requestReadIndex(isConfirmed -> {
             if (!isConfirmed || state.isClosed()) {
                 return;
             }
-            Long sharedSequence = inboundBranches.tryFindSharedSequence(offer);
+            Long sharedSequence = handshakeReader.tryRead(() -> inboundBranches.findSharedSequence(offer));
             if (sharedSequence != null) {
                 answerOffer(offer, sharedSequence, callback);
                 return;
             }
-            state.startTimer(LOAD_POLL_INTERVAL_NANOS, () -> {
-                // A later offer has replaced this one's session.
-                if (offerNumber == offerCount) {
-                    openStream(offer, callback);
-                }
-            });
+            handshakeReader.scheduleRetry(handshakeNumber, () -> openStream(offer, callback));
         });
     }
 
@@ -313,10 +307,7 @@ public final class InboundStream {
             replacedStreams.recordFinalCheckpoint();
             state.setValue(HeaderField.INBOUND_STREAM_ID, offer.streamId());
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
-            // If the checkpoint comes from a stream that the source has forgotten, any retained entry may be new.
-            boolean isSharedHistory = state.getValue(HeaderField.RECEIVED_STREAM_ID) <= offer.verifiedStreamId();
-            long maxCheckpoint = isSharedHistory ? sharedSequence : offer.trimmedSequence();
-            state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), maxCheckpoint));
+            state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), sharedSequence));
         }
         inboundBranches.recordBranch(offer);
         // The source trims only what this side has acknowledged, so a gap means that this side went backward,
@@ -324,7 +315,7 @@ public final class InboundStream {
         if (getAcceptedSequence() < offer.trimmedSequence()) {
             state.setValue(HeaderField.CHECKPOINT, offer.trimmedSequence());
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
-            if (!replacedStreams.hasReceivedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {
+            if (!replacedStreams.hasReceivedTrimmedMutations(offer)) {
                 mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
             }
             if (replacedStreams.hasMissedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {

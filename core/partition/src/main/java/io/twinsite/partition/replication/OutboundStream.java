@@ -10,6 +10,7 @@ import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.BranchRenewal;
 import io.twinsite.partition.recovery.FirstHandshake;
+import io.twinsite.partition.recovery.HandshakeReader;
 import io.twinsite.partition.recovery.MergeCoordinator;
 import io.twinsite.partition.recovery.StaleReadGuard;
 import io.twinsite.partition.recovery.StreamIdentity;
@@ -35,6 +36,8 @@ public final class OutboundStream {
     private final PartitionDictionaries dictionaries;
     private final StaleReadGuard staleReadGuard;
     private final FirstHandshake firstHandshake;
+    private final HandshakeReader handshakeReader;
+    private final HandshakeReader progressReader;
     private final PendingLoads loads = new PendingLoads();
     private StreamControls controls;
     private boolean isTrimTimerRunning;
@@ -55,6 +58,8 @@ public final class OutboundStream {
         this.dictionaries = dictionaries;
         this.staleReadGuard = staleReadGuard;
         this.firstHandshake = firstHandshake;
+        this.handshakeReader = new HandshakeReader(state);
+        this.progressReader = new HandshakeReader(state);
         this.controls = new StreamControls(
                 state.getValue(HeaderField.STREAM_PAUSED), state.getValue(HeaderField.BANDWIDTH_LIMIT));
     }
@@ -69,7 +74,13 @@ public final class OutboundStream {
 
     /** Tells {@code callback} whether the stream may resume at {@code position}; starts a merge if this side went backward. */
     public void verifyPosition(StreamPosition position, Consumer<Boolean> callback) {
-        if (identity.hasRegressed(position)) {
+        long handshakeNumber = handshakeReader.startHandshake();
+        Boolean hasRegressed = handshakeReader.tryRead(() -> identity.hasRegressed(position));
+        if (hasRegressed == null) {
+            handshakeReader.scheduleRetry(handshakeNumber, () -> verifyPosition(position, callback));
+            return;
+        }
+        if (hasRegressed) {
             mergeCoordinator.startRecovery(position.streamId());
         }
         firstHandshake.scheduleCompletion(position, () -> completeHandshake(position, callback));
@@ -114,7 +125,10 @@ public final class OutboundStream {
 
     /** Stops answers from old documents if {@code progress} shows a loss. Only a handshake starts the merge. */
     public void comparePeerProgress(StreamProgress progress) {
-        if (identity.isBehindPeer(progress)) {
+        Boolean isBehind = progressReader.tryRead(() -> identity.isBehindPeer(progress));
+        if (isBehind == null) {
+            progressReader.scheduleRetry(progressReader.startHandshake(), () -> comparePeerProgress(progress));
+        } else if (isBehind) {
             staleReadGuard.onLossReported();
         }
     }

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.ConflictRecord.BodyState;
+import io.twinsite.model.Key;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
+import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.PartitionQueries;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Update;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.replication.PartitionHost.AcknowledgedWrite;
@@ -14,6 +19,7 @@ import io.twinsite.shard.replication.PartitionHost.Backup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs rules 9 and 10 under random schedules. Set {@code twinsite.seedCount} for a longer run, and {@code twinsite.firstSeed} to skip seeds. */
 class RandomizedRecoveryTest {
     private static final int STEP_COUNT = 600;
+    private static final int FORK_STEP_COUNT = 30;
     private static final int KEY_COUNT = 12;
 
     /** The conflict records that were the only copy of their loser when a restore erased them. */
@@ -71,6 +78,79 @@ class RandomizedRecoveryTest {
                 injectDisaster(host, host == pair.east ? eastBackups : westBackups);
             }
         });
+    }
+
+    /**
+     * Restores that no site can detect fork the history, and later ones return to an abandoned fork. Few writes keep the
+     * forks' sequences close, so that positions alone do not distinguish them.
+     */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    // These need a renewed branch, and a branch whose first offer the target has lost.
+    @ValueSource(ints = {870, 971, 907})
+    void convergesAfterRestoresOfAbandonedForks(int seed) {
+        createPair(seed);
+        List<PartitionHost> hosts = List.of(pair.east, pair.west);
+        // Otherwise the time that a restore lost delays the purges.
+        hosts.forEach(host -> host.isSiteTimeConfirmed = true);
+        var backups = new ArrayList<>(List.of(createBackups()));
+
+        for (int step = 0; step < FORK_STEP_COUNT; step++) {
+            // In half of the runs only east writes, so west's stream shows no fork.
+            PartitionHost writer = seed % 4 < 2 || pair.random.nextBoolean() ? pair.east : pair.west;
+            PartitionHost host = hosts.get(pair.random.nextInt(hosts.size()));
+            PartitionHost peer = host == pair.east ? pair.west : pair.east;
+            Map<PartitionHost, Backup> backup = backups.get(pair.random.nextInt(backups.size()));
+            switch (pair.random.nextInt(16)) {
+                case 0, 1 -> writer.writeDocument("pallet-" + step, "scan-" + writeCount++);
+                case 2 -> purgeTombstone(writer, "purged-" + step);
+                case 3, 4, 5 -> backups.add(createBackups());
+                case 6 -> {
+                    pair.setLinkStalled(true);
+                    writer.writeDocument("pallet-" + step, "unshipped-" + writeCount++);
+                    pair.advanceTime(Duration.ofMillis(200));
+                    backups.add(createBackups());
+                    restoreBackup(writer, backup.get(writer));
+                }
+                case 7, 8 -> hosts.forEach(each -> restoreBackup(each, backup.get(each)));
+                case 9 -> {
+                    erasedConflicts.addAll(peer.listConflicts());
+                    peer.wipeDisks();
+                    restoreBackup(host, backup.get(host));
+                }
+                case 10 -> restoreBackup(host, backup.get(host));
+                case 11 -> host.readDocuments().keySet().stream().limit(1).forEach(key -> submitImport(host, key));
+                default -> host.failOver();
+            }
+            verifyConvergence();
+        }
+    }
+
+    private Map<PartitionHost, Backup> createBackups() {
+        return Map.of(pair.east, createBackup(pair.east), pair.west, createBackup(pair.west));
+    }
+
+    // The record of a write that a merge has already dropped may be at the other site, so the copy need not restore it.
+    private Backup createBackup(PartitionHost host) {
+        Backup backup = host.createBackup();
+        var documents = host.readDocuments();
+        return new Backup(
+                backup.engine(),
+                backup.writes().stream()
+                        .filter(write -> isCurrentOrReplaced(
+                                write, documents.get(write.key().toString())))
+                        .toList());
+    }
+
+    private void purgeTombstone(PartitionHost host, String key) {
+        host.writeDocument(key, "scan-" + writeCount++);
+        host.writeDocument(key, null);
+        pair.advanceTime(Duration.ofSeconds(5));
+    }
+
+    private static void submitImport(PartitionHost host, String key) {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+        host.submitRequest(new Request.Write(Key.of(key), edit, Condition.EXISTS));
     }
 
     private void createPair(int seed) {

@@ -122,7 +122,6 @@ class RepeatedRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "RECOVERY first")
     void recordsUndeletedDocumentThatPrecedesNewPair() {
         var backup = startNewPairAfterBackup();
         pair.east.writeDocument("other", null);
@@ -135,7 +134,6 @@ class RepeatedRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s)to contain exactly.*other")
     void convergesAfterRestoreOfBackupThatPrecedesNewPair() {
         pair.east.restoreBackup(startNewPairAfterBackup());
 
@@ -144,14 +142,62 @@ class RepeatedRecoveryTest {
         assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
     }
 
+    /** With 9 failovers the present fork has the higher generation, so east takes west's position for a descendant. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9})
+    void recordsDocumentThatBothSitesLostInRestoreOfConsistentCopies(int failoverCount) {
+        pair.east.writeDocument("other", "shared");
+        pair.waitUntilConverged();
+        var eastBackup = pair.east.createBackup();
+        var westBackup = pair.west.createBackup();
+        writeDocument(pair.east, "first");
+        failOverRepeatedly(3);
+        var abandonedBackup = pair.east.createBackup();
+        pair.east.restoreBackup(eastBackup);
+        pair.west.restoreBackup(westBackup);
+        failOverRepeatedly(failoverCount);
+        pair.east.writeDocument("other", null);
+        pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
+
+        pair.east.restoreBackup(abandonedBackup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).contains("RECOVERY first");
+    }
+
+    @Test
+    void shipsBacklogOfNewerCopyAfterUndetectedRestoreOfOlderOne() {
+        var olderBackup = pair.east.createBackup();
+        failOverRepeatedly(3);
+        pair.setLinkStalled(true);
+        pair.east.writeDocument("pallet", "unshipped");
+        pair.advanceTime(Duration.ofSeconds(1));
+        var newerBackup = pair.east.createBackup();
+        pair.east.restoreBackup(olderBackup);
+        pair.east.outgoingFrames.clear();
+        pair.east.writeDocument("other", "new");
+        pair.waitUntilConverged();
+
+        pair.east.restoreBackup(newerBackup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
+        assertThat(pair.describeConflicts()).isEmpty();
+    }
+
+    private void failOverRepeatedly(int count) {
+        pair.waitUntilConverged();
+        for (int index = 0; index < count; index++) {
+            pair.east.failOver();
+            pair.waitUntilConverged();
+        }
+    }
+
     /** Returns east's backup of "pallet", which both sites have then lost. They hold only "other". */
     private PartitionHost.Backup startNewPairAfterBackup() {
         var olderBackup = pair.east.createBackup();
         writeDocument(pair.east, "first");
-        for (int index = 0; index < 3; index++) {
-            pair.east.failOver();
-            pair.waitUntilConverged();
-        }
+        failOverRepeatedly(3);
         var backup = pair.east.createBackup();
         pair.west.wipeDisks();
         pair.east.restoreBackup(olderBackup);
