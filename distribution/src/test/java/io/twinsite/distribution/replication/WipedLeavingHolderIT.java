@@ -7,7 +7,6 @@ import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.SitePlacement;
-import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.api.ApiRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -17,7 +16,6 @@ class WipedLeavingHolderIT {
     static final TestCluster CLUSTER = new TestCluster();
 
     @Test
-    @ExpectedFailure(messagePattern = "alerts after the removal")
     void alertsIfHolderOfPendingSalvageFilesIsWipedDuringItsRemoval() {
         WipedSalvageHolderIT.createHolder(CLUSTER);
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();

@@ -90,7 +90,11 @@ public final class SalvageForwarder {
             if (!currentLayout.equals(layout)) {
                 restartTransfer(currentLayout);
             }
-            areIntactItemsSent = areIntactItemsSent || firstKey == null || sendItems(currentLayout, firstKey);
+            if (!areIntactItemsSent && (firstKey == null || sendItems(currentLayout, firstKey))) {
+                // A damaged file gets a receipt too, because the operator then moves it away.
+                services.storage().getSalvage().recordReinsertion(file);
+                areIntactItemsSent = true;
+            }
             if (areIntactItemsSent && currentLayout.isDamaged()) {
                 throw new IOException(
                         "the file is damaged, and its intact items are reinserted: item_count=" + committedCount);

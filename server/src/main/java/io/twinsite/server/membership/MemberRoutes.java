@@ -57,7 +57,7 @@ record MemberRoutes(
         boolean acceptsLoss = request.parameters().getFlag("accept_loss");
         changeState(node, MemberState.LEAVING);
         if (acceptsLoss) {
-            placement.acceptSalvageLoss(node);
+            placement.getSalvageHolders().acceptLoss(node);
         }
         return ApiResponse.ofJson(describeSite());
     }
@@ -142,7 +142,7 @@ record MemberRoutes(
                 .filter(node -> !space.canStartMoves(node, 1))
                 .map(node -> new NodeName(services.self().site().getName(), node).toString())
                 .toList();
-        PlacementService.SalvageReport salvage = placement.collectSalvageReports();
+        SalvageHolders.Report salvage = placement.getSalvageHolders().collectReports();
 
         return new SitePlacement(
                 services.self().site().getName(),

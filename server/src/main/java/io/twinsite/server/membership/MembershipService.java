@@ -44,6 +44,7 @@ public final class MembershipService {
     private final MemberRegistry registry;
     private final MemberExchange exchange;
     private final ReplicaControl control;
+    private final SalvageHolders salvageHolders;
     private final PlacementService placement;
     private final LeadershipDrain drain;
     private final NodePoll<Boolean> exitPoll;
@@ -59,7 +60,8 @@ public final class MembershipService {
         registry = new MemberRegistry(services.config());
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
-        placement = new PlacementService(services, registry, control);
+        salvageHolders = new SalvageHolders(services, registry, control);
+        placement = new PlacementService(services, registry, control, salvageHolders);
         drain = new LeadershipDrain(services.shards(), services.leaders());
         exitPoll = NodePoll.register(
                 services, "membership.is_exiting", Boolean.class, EXIT_POLL_TIMEOUT, drain::isExiting);
@@ -104,7 +106,7 @@ public final class MembershipService {
             }
             exchange.startExchanges();
             if (exitDeadline != null && exitDeadline.hasExpired()) {
-                if (placement.reopenRemovalIfNeeded()) {
+                if (salvageHolders.reopenRemovalIfNeeded()) {
                     LOG.warn("this node was removed, and rejoins until its replicas and salvage files are handed over");
                 } else {
                     LOG.warn("stopping, because this node was removed; `twinsite cluster add-node` admits it again");
@@ -121,9 +123,10 @@ public final class MembershipService {
         startLoop(
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
-        startLoop("salvage-notices", LEAVING_POLL_INTERVAL, placement::announceSalvage);
-        startLoop("salvage-queries", LEAVING_POLL_INTERVAL, placement::refreshSalvageHolders);
-        startLoop("salvage-holders", placement::storeSalvageHolders);
+        startLoop("salvage-notices", LEAVING_POLL_INTERVAL, salvageHolders::announceFiles);
+        startLoop("salvage-losses", LEAVING_POLL_INTERVAL, salvageHolders::transferLossReports);
+        startLoop("salvage-queries", LEAVING_POLL_INTERVAL, salvageHolders::queryHolders);
+        startLoop("salvage-holders", salvageHolders::storeHolders);
         startLoop("placement", placement::executePlanIfDue);
     }
 

@@ -2,51 +2,91 @@ package io.twinsite.server.membership;
 
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.protocol.config.ConfigFiles;
+import io.twinsite.server.node.SalvageDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps, across restarts, which nodes of this site had pending salvage files when they last reported. Thread-safe. */
+/** Keeps, across restarts, which nodes of this site have pending salvage, and the names of their files. Thread-safe. */
 final class SalvageHolderStore {
     private static final Logger LOG = LoggerFactory.getLogger(SalvageHolderStore.class);
     private static final String FILE_NAME = "salvage-holders.json";
 
-    record StoredHolders(List<Integer> nodes) {}
+    /** Release 0.3.0 stored only {@code nodes}. */
+    record StoredHolders(List<Integer> nodes, Map<Integer, List<String>> fileNames) {}
 
     private final Path file;
-    private final Set<Integer> nodes = new ConcurrentSkipListSet<>();
-    private List<Integer> storedNodes;
+    private final NavigableMap<Integer, List<String>> fileNamesByNode = new ConcurrentSkipListMap<>();
+    private Map<Integer, List<String>> storedFileNames;
 
     SalvageHolderStore(Path dataDirectory) {
         file = dataDirectory.resolve(FILE_NAME);
         try {
             if (Files.exists(file)) {
-                nodes.addAll(ConfigFiles.read(file, StoredHolders.class).nodes());
+                var stored = ConfigFiles.read(file, StoredHolders.class, Map.of("file_names", Map.of()));
+                for (int node : stored.nodes()) {
+                    addFiles(node, stored.fileNames().getOrDefault(node, List.of(SalvageDirectory.UNNAMED_FILES)));
+                }
             }
         } catch (ConfigException exception) {
             LOG.warn("the salvage holders will be taken from the other nodes: {}", exception.getMessage());
         }
-        storedNodes = listNodes();
+        storedFileNames = Map.copyOf(fileNamesByNode);
     }
 
-    /** Returns whether the state of {@code node} has changed. */
-    boolean recordNode(int node, boolean hasPendingFiles) {
-        return hasPendingFiles ? nodes.add(node) : nodes.remove(node);
+    /** Lists {@code node}, even if {@code fileNames} is empty, and keeps the files that it had. */
+    synchronized void addFiles(int node, Collection<String> fileNames) {
+        fileNamesByNode.put(
+                node,
+                Stream.concat(listFiles(node).stream(), fileNames.stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
+    }
+
+    /**
+     * Applies the answer of {@code node} to a query for {@code queriedFiles}. Files that it has announced since the query
+     * stay listed. {@code isHolder} keeps the node listed even without a file.
+     */
+    synchronized void replaceFiles(int node, List<String> queriedFiles, List<String> pendingFiles, boolean isHolder) {
+        List<String> fileNames = Stream.concat(
+                        listFiles(node).stream().filter(name -> !queriedFiles.contains(name)), pendingFiles.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (isHolder || !fileNames.isEmpty()) {
+            fileNamesByNode.put(node, fileNames);
+        } else {
+            removeNode(node);
+        }
+    }
+
+    synchronized void removeNode(int node) {
+        fileNamesByNode.remove(node);
     }
 
     List<Integer> listNodes() {
-        return List.copyOf(nodes);
+        return List.copyOf(fileNamesByNode.keySet());
     }
 
-    synchronized void storeChangedNodes() {
-        List<Integer> currentNodes = listNodes();
-        if (!currentNodes.equals(storedNodes)) {
-            ConfigFiles.write(file, new StoredHolders(currentNodes));
-            storedNodes = currentNodes;
+    List<String> listFiles(int node) {
+        return fileNamesByNode.getOrDefault(node, List.of());
+    }
+
+    /** Only one thread may call it. */
+    void storeChangedNodes() {
+        var currentFileNames = new TreeMap<>(fileNamesByNode);
+        if (!currentFileNames.equals(storedFileNames)) {
+            ConfigFiles.write(file, new StoredHolders(List.copyOf(currentFileNames.keySet()), currentFileNames));
+            storedFileNames = currentFileNames;
         }
     }
 }

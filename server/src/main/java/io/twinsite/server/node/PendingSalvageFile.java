@@ -65,6 +65,10 @@ public record PendingSalvageFile(Path path) {
         }
     }
 
+    String getName() {
+        return String.valueOf(path.getFileName());
+    }
+
     /** Verifies every member's checksum. */
     public Layout readLayout() {
         try (var file = new GzipMemberFile(path)) {

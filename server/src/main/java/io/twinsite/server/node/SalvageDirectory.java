@@ -19,8 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +33,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Stores each discarded replica's items in a {@link PendingSalvageFile}, and its writes also as JSON Lines. Thread-safe. */
 public final class SalvageDirectory implements SalvageStore {
+    /** Stands for the files of a node that release 0.3.0 listed, whose names are unknown. */
+    public static final String UNNAMED_FILES = "unnamed";
+
     private static final Logger LOG = LoggerFactory.getLogger(SalvageDirectory.class);
     private static final String FILE_SUFFIX = ".ndjson.gz";
     private static final String LOSS_REPORT_NAME = "pending-files-missing";
@@ -45,16 +49,18 @@ public final class SalvageDirectory implements SalvageStore {
 
     private final Path directory;
     private final Path partialDirectory;
+    private final Path receiptDirectory;
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Set<PendingSalvageFile> unreadableFiles = ConcurrentHashMap.newKeySet();
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("salvage").daemon().factory());
-    private @Nullable Future<?> lossReport;
+    private final Map<String, Future<?>> lossReportWrites = new HashMap<>();
 
     /** Deletes the files that a crash interrupted. Their replicas have discarded nothing yet. */
     SalvageDirectory(Path directory) {
         this.directory = directory.toAbsolutePath();
         this.partialDirectory = this.directory.resolve(".partial");
+        this.receiptDirectory = this.directory.resolve(".reinserted");
         Directories.deleteRecursively(partialDirectory);
     }
 
@@ -96,16 +102,70 @@ public final class SalvageDirectory implements SalvageStore {
         return listPendingFiles().stream().filter(unreadableFiles::contains).toList();
     }
 
+    /** Leaves a receipt, which distinguishes {@code file} from one that was lost with its disk. Call it before the deletion. */
+    public void recordReinsertion(PendingSalvageFile file) throws IOException {
+        Directories.createDirectories(receiptDirectory);
+        Files.write(receiptDirectory.resolve(file.getName()), new byte[0]);
+        Directories.syncDirectory(receiptDirectory);
+    }
+
     /**
-     * Call it if another node knows of pending files that this node lacks. A reinsertion leaves the directory, so without one
-     * the disk was replaced, and an empty copy then raises the alert. Returns false until that copy is durable.
+     * Returns the names of the pending files. {@code announcedNames} are those that another node lists for this one. One
+     * that has neither a file nor a receipt is lost, and counts as pending until a loss report is durable.
      */
-    public synchronized boolean tryReportMissingFiles() {
-        if (lossReport == null && !Files.isDirectory(directory)) {
-            LOG.warn("this node had pending salvage files; copy them from its previous disk: directory={}", directory);
-            lossReport = new ReplicaFiles(LOSS_REPORT_NAME).completeFile(/* unreadableCount= */ 1);
+    public List<String> confirmFiles(List<String> announcedNames) {
+        // The files come first, because a receipt precedes its file's deletion.
+        List<String> pendingNames =
+                listPendingFiles().stream().map(PendingSalvageFile::getName).toList();
+        List<String> missingNames = announcedNames.stream()
+                .filter(name -> !pendingNames.contains(name) && !hasReceipt(name))
+                .toList();
+        boolean isReported = missingNames.isEmpty()
+                || tryCreateLossReport(
+                        LOSS_REPORT_NAME,
+                        "this node had pending salvage files; copy them from its previous disk: files=" + missingNames);
+        return isReported
+                ? pendingNames
+                : Stream.concat(pendingNames.stream(), missingNames.stream()).toList();
+    }
+
+    /** Takes over the alert of a node that leaves the site. Returns false until the report is durable. */
+    public boolean tryAdoptLossReport(String nodeName) {
+        return tryCreateLossReport(
+                LOSS_REPORT_NAME + "-" + nodeName,
+                "a node that leaves the site has reported missing salvage files: node=" + nodeName);
+    }
+
+    /** Returns the names of the empty files that raise the alert about missing files. */
+    public List<String> listLossReports() {
+        return listFileNames().filter(name -> name.startsWith(LOSS_REPORT_NAME)).toList();
+    }
+
+    public void deleteLossReport(String name) {
+        try {
+            Files.deleteIfExists(directory.resolve(name));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
-        return lossReport == null || lossReport.isDone();
+    }
+
+    // Release 0.3.0 kept no receipts, but its reinsertions left the directory.
+    private boolean hasReceipt(String name) {
+        return Files.exists(name.equals(UNNAMED_FILES) ? directory : receiptDirectory.resolve(name));
+    }
+
+    /** Returns whether the report is durable, and otherwise starts writing it. */
+    private synchronized boolean tryCreateLossReport(String baseName, String logMessage) {
+        Future<?> write = lossReportWrites.get(baseName);
+        if (write != null && !write.isDone()) {
+            return false;
+        }
+        if (Files.exists(directory.resolve(baseName + FILE_SUFFIX))) {
+            return true;
+        }
+        LOG.warn("{}, directory={}", logMessage, directory);
+        lossReportWrites.put(baseName, new ReplicaFiles(baseName).completeFile(/* unreadableCount= */ 1));
+        return false;
     }
 
     private Stream<String> listFileNames() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -122,6 +123,33 @@ class SalvageDirectoryTest {
         Files.write(file.path(), bytes);
 
         assertThat(readItems(file)).containsExactly(createItem(createWinner(2)));
+    }
+
+    @Test
+    void reportsNoLossOfReinsertedFile(@TempDir Path path) throws Exception {
+        PendingSalvageFile file = createFile(path, createWinner(1));
+        new SalvageDirectory(path).recordReinsertion(file);
+        file.deleteFile();
+
+        var directory = new SalvageDirectory(path);
+
+        assertThat(directory.confirmFiles(List.of(file.getName()))).isEmpty();
+        assertThat(directory.countFiles()).isZero();
+    }
+
+    @Test
+    @Timeout(60)
+    void reportsLossOfOneFileBesideAnother(@TempDir Path path) throws Exception {
+        String keptName = createFile(path, createWinner(1)).getName();
+        List<String> announcedNames = List.of(keptName, "lost.pending");
+        var directory = new SalvageDirectory(path);
+
+        assertThat(directory.confirmFiles(announcedNames)).isEqualTo(announcedNames);
+        while (!directory.confirmFiles(announcedNames).equals(List.of(keptName))) {
+            Thread.sleep(1);
+        }
+
+        assertThat(directory.listLossReports()).containsExactly("pending-files-missing.ndjson.gz");
     }
 
     private static List<SalvagedItem> readItems(PendingSalvageFile file) {
