@@ -648,8 +648,12 @@ paths:
       operationId: checkReadiness
       summary: Check that this node's replicas serve and that it knows every leader
       security: []
+      parameters:
+        - { name: max_inbound_lag, in: query, description: "Also requires that this site holds every write of the other site that is older than this duration, from 1s to 1d. Fails if that is unknown.", schema: { type: string, example: 5s } }
+        - { name: startup_only, in: query, description: Applies max_inbound_lag only until this process has passed it once., schema: { type: boolean, default: false } }
       responses:
         "200": { description: The node is ready. }
+        "400": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Problem" }
   /pools/default/buckets/shipments:
     get:

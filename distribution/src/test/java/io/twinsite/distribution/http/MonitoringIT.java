@@ -25,6 +25,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MonitoringIT {
     @RegisterExtension
@@ -74,6 +76,47 @@ class MonitoringIT {
         assertProblem(client, ApiRequest.get(ApiPaths.READY), ProblemCode.UNAVAILABLE);
         assertThat(client.sendRequest(ApiRequest.get(ApiPaths.HEALTH)).statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void restartedSiteIsUnreadyUntilItsInboundBacklogHasArrived() {
+        var lagProbe = ApiRequest.get(ApiPaths.READY).setParameter("max_inbound_lag", "3s");
+        var startupProbe = ApiRequest.get(ApiPaths.READY)
+                .setParameter("max_inbound_lag", "3s")
+                .setParameter("startup_only", "true");
+        CLUSTER.putDocument("west", "truck", "old load");
+        CLUSTER.waitForDocument("east", "truck", "old load");
+        CLUSTER.runTwinsite("replication", "pause", "--from=west").assertSuccess();
+        List.of("east-1", "east-2", "east-3")
+                .forEach(name -> CLUSTER.getNode(name).kill());
+        CLUSTER.putDocument("west", "truck", "new load");
+        Conditions.waitUntilAsserted(() -> assertThat(
+                        CLUSTER.getStatus().sites().getLast().replication().lagMillis())
+                .isGreaterThan(3000));
+
+        CLUSTER.startNodes("east-1", "east-2", "east-3");
+        CLUSTER.assertDocument("east", "truck", "old load");
+        Conditions.waitUntilAsserted(() -> assertThat(assertProblem(client, lagProbe, ProblemCode.UNAVAILABLE))
+                .contains("inbound_lag_millis="));
+        assertProblem(client, startupProbe, ProblemCode.UNAVAILABLE);
+        client.fetchBytes(ApiRequest.get(ApiPaths.READY));
+
+        CLUSTER.runTwinsite("replication", "resume").assertSuccess();
+        Conditions.waitUntilAsserted(() -> client.fetchBytes(startupProbe));
+        assertThat(CLUSTER.getDocument("east", "truck")).isEqualTo("new load");
+
+        CLUSTER.getLink().cutLink();
+        Conditions.waitUntilAsserted(() -> assertProblem(client, lagProbe, ProblemCode.UNAVAILABLE));
+        client.fetchBytes(startupProbe);
+        client.fetchBytes(ApiRequest.get(ApiPaths.READY));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"max_inbound_lag, 10ms", "max_inbound_lag, soon", "startup_only, true"})
+    void refusesInvalidReadinessParameter(String name, String value) {
+        assertThat(assertProblem(
+                        client, ApiRequest.get(ApiPaths.READY).setParameter(name, value), ProblemCode.INVALID_REQUEST))
+                .contains(name);
     }
 
     @Test

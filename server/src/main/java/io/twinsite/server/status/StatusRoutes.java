@@ -12,18 +12,14 @@ import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.PartitionList;
-import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.Blocking;
-import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Permission;
-import io.twinsite.shard.Readiness;
 import io.twinsite.shard.peer.NodeId;
-import io.twinsite.shard.routing.LeaderDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The status, metrics, liveness and readiness endpoints. */
 public final class StatusRoutes {
@@ -45,7 +40,7 @@ public final class StatusRoutes {
     private final HealthCollector health;
     private final MembershipService membership;
     private final PrometheusRegistry registry = new PrometheusRegistry();
-    private volatile boolean hasBeenReady;
+    private final ReadinessCheck readiness;
 
     public StatusRoutes(
             NodeServices services, StatusCollector collector, HealthCollector health, MembershipService membership) {
@@ -53,6 +48,7 @@ public final class StatusRoutes {
         this.health = health;
         this.services = services;
         this.collector = collector;
+        this.readiness = new ReadinessCheck(services, collector);
         registry.register((MultiCollector)
                 () -> NodeMetrics.createSnapshots(collector.createLocalReport(), health.measureLocalHealth()));
         registry.register((MultiCollector) () -> LatencyMetrics.createSnapshots(services));
@@ -68,7 +64,13 @@ public final class StatusRoutes {
                 new Route(HttpMethod.GET, ApiPaths.PARTITIONS, Permission.MONITOR, this::listPartitions, "scope"),
                 new Route(HttpMethod.GET, ApiPaths.METRICS, Permission.MONITOR, _ -> getMetrics()),
                 new Route(HttpMethod.GET, ApiPaths.HEALTH, null, _ -> ApiResponse.ofJson(Map.of("status", "alive"))),
-                new Route(HttpMethod.GET, ApiPaths.READY, null, _ -> checkReadiness()),
+                new Route(
+                        HttpMethod.GET,
+                        ApiPaths.READY,
+                        null,
+                        readiness::checkReadiness,
+                        ReadinessCheck.MAX_INBOUND_LAG,
+                        ReadinessCheck.STARTUP_ONLY),
                 new Route(
                         HttpMethod.GET,
                         SDK_BUCKET_PATH,
@@ -118,56 +120,6 @@ public final class StatusRoutes {
             throw new UncheckedIOException(exception);
         }
         return ApiResponse.ofBytes(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
-    }
-
-    private ApiResponse checkReadiness() {
-        long unreadyReplicaCount = Blocking.awaitResult(
-                        services.shards().callAllShards(shard -> Readiness.listUnreadyReplicas(shard, hasBeenReady)))
-                .stream()
-                .mapToLong(List::size)
-                .sum();
-        long unknownLeaderCount = IntStream.of(services.leaders().getLeaderMap().leaders())
-                .filter(leader -> leader == LeaderDirectory.NO_LEADER)
-                .count();
-        if (unreadyReplicaCount > 0 || unknownLeaderCount > 0) {
-            throw createUnreadyException(unreadyReplicaCount, unknownLeaderCount);
-        }
-        if (!hasBeenReady) {
-            requireAssignedReplicas();
-            hasBeenReady = true;
-        }
-        return ApiResponse.ofJson(Map.of("status", "ready"));
-    }
-
-    /** An added node with an empty disk opens no replica by itself, so only the leaders know which ones it lacks. */
-    private void requireAssignedReplicas() {
-        var ledPartitions = collector
-                .collectReports(List.of(services.self().site()))
-                .getFirst()
-                .getLedPartitions();
-        List<Integer> assignedPartitions = ledPartitions.stream()
-                .filter(partition -> partition.voters().contains(services.self().number()))
-                .map(ShardReport.LedPartition::partition)
-                .toList();
-        long missingCount = Blocking.awaitResult(services.shards()
-                        .callAllShards(shard -> Readiness.countMissingReplicas(shard, assignedPartitions)))
-                .stream()
-                .mapToLong(Long::longValue)
-                .sum();
-        int unknownLeaderCount = services.config().partitionCount() - ledPartitions.size();
-        if (missingCount > 0 || unknownLeaderCount > 0) {
-            throw createUnreadyException(missingCount, unknownLeaderCount);
-        }
-    }
-
-    private ApiException createUnreadyException(long unreadyReplicaCount, long unknownLeaderCount) {
-        return new ApiException(
-                ProblemCode.UNAVAILABLE,
-                "the node is not ready: unready_replica_count=%d, waiting_replica_count=%d, unknown_leader_count=%d"
-                        .formatted(
-                                unreadyReplicaCount,
-                                collector.createLocalReport().countWaitingReplicas(),
-                                unknownLeaderCount));
     }
 
     private List<Site> parseScope(ApiRequest request) {
