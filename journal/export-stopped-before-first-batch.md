@@ -4,5 +4,5 @@
 - **Symptom.** `export > FILE` got SIGTERM or SIGKILL before its first batch. `load` of the empty file exited with 0.
 - **Cause.** Only an exception marked the output as incomplete.
 - **Fix.** A shutdown hook writes the mark if nothing has been written.
-- **Open.** The shell creates the file before the process starts, so an early SIGKILL leaves zero bytes, and so does the complete export of an empty site. `load` cannot tell these apart. A line for the empty site would break programs that expect one document per line, and refusing an empty input would refuse the empty exports of 0.2.0; neither was tried. `--output` is unaffected, and `conflicts export` is complete only with its summary line.
-- **Test.** `StoppedExportIT`, where the case of SIGKILL is expected to fail.
+- **Second fix.** The shell creates the file before the process starts, so an early SIGKILL leaves zero bytes, as the complete export of an empty site did. `load` now rejects zero bytes unless `--allow-incomplete` is given, and a complete export of no documents is the whitespace marker without a line feed. Keeping that export empty would have made `export | load -` fail for a prefix without documents. A JSON line would have broken every program that expects one document per line; the marker breaks only one that parses an unterminated blank line. The empty exports of earlier releases need the option.
+- **Tests.** `StoppedExportIT`, `BackupTest.loadDistinguishesExportOfNoDocumentsFromEmptyInput`.

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * object per document. The count is independent of the lines' order, so exports may be sorted and concatenated.
  */
 final class ExportMarkers {
-    /** Follows the first line's opening brace, and precedes the last line's closing brace. */
+    /** Follows the first line's opening brace, and precedes the last line's closing brace. Alone, it is an export of no documents. */
     static final String MARKER = "\t \t";
 
     private static final byte[] FIRST_LINE_PREFIX = ("{" + MARKER + "\"").getBytes(UTF_8);

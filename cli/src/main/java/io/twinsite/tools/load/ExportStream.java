@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Marks the output of an export that ends before its first write, because {@code load} accepts an empty input. */
+/** Marks the output of an export that ends before its first write, because programs other than {@code load} accept an empty input. */
 public final class ExportStream extends OutputStream {
     private final OutputStream target;
     private final AtomicBoolean isStarted = new AtomicBoolean();
@@ -18,7 +18,6 @@ public final class ExportStream extends OutputStream {
         write(new byte[] {(byte) value});
     }
 
-    /** A complete export of no documents is one write with a {@code length} of 0. */
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         isStarted.set(true);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes a site's documents as JSON Lines.
  *
- * <p>Invariant: until the export is complete, the output ends inside a record, so every JSON parser rejects the output
+ * <p>Invariant: until the export is complete, the output is empty or ends inside a record, so {@code load} rejects the output
  * of a failed or killed export. {@link ExportMarkers} reveal a later truncation between two lines.
  */
 public final class Exporter {
@@ -92,8 +92,10 @@ public final class Exporter {
 
     private synchronized void finishOutput(boolean isComplete) throws IOException {
         var suffix = new ByteArrayOutputStream();
+        if (isComplete) {
+            suffix.writeBytes(ExportMarkers.MARKER.getBytes(UTF_8));
+        }
         if (isRecordOpen) {
-            suffix.writeBytes((isComplete ? ExportMarkers.MARKER : "").getBytes(UTF_8));
             suffix.writeBytes(RECORD_END);
         }
         if (!isComplete) {

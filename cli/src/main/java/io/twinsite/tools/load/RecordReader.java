@@ -44,7 +44,7 @@ public final class RecordReader {
         this.keyField = keyField;
     }
 
-    /** Sets whether the input may hold the first line of an export without its last. */
+    /** Sets whether the input may be empty, or hold the first line of an export without its last. */
     public void setAllowsIncomplete(boolean allowsIncomplete) {
         this.allowsIncomplete = allowsIncomplete;
     }
@@ -61,9 +61,8 @@ public final class RecordReader {
             try {
                 byte[] line = lines.readLine();
                 if (line == null) {
-                    if (exportMarkers.isLastLineMissing() && !allowsIncomplete) {
-                        throw new IllegalArgumentException(
-                                "the export is truncated: its last line is missing; to load a part of an export, pass --allow-incomplete");
+                    if (!allowsIncomplete) {
+                        requireCompleteInput();
                     }
                     return null;
                 }
@@ -82,6 +81,17 @@ public final class RecordReader {
             } catch (IllegalArgumentException e) {
                 throw createLineException(String.valueOf(e.getMessage()), e);
             }
+        }
+    }
+
+    private void requireCompleteInput() {
+        if (lines.getReadByteCount() == 0) {
+            throw new IllegalArgumentException(
+                    "the input is empty, as after a killed export; to accept an empty input, pass --allow-incomplete");
+        }
+        if (exportMarkers.isLastLineMissing()) {
+            throw new IllegalArgumentException(
+                    "the export is truncated: its last line is missing; to load a part of an export, pass --allow-incomplete");
         }
     }
 

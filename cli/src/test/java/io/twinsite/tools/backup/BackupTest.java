@@ -380,6 +380,16 @@ class BackupTest {
     }
 
     @Test
+    void loadDistinguishesExportOfNoDocumentsFromEmptyInput() throws IOException {
+        var output = new ByteArrayOutputStream();
+        new Exporter(new SiteScanner(new FakeSite(4), 2), output).exportDocuments(null);
+
+        assertThat(output.toString(UTF_8)).isBlank().doesNotContain("\n");
+        assertThat(loadRecords(output.toByteArray(), site).error()).isNull();
+        assertThat(loadRecords(new byte[0], site).error()).contains("the input is empty", "--allow-incomplete");
+    }
+
+    @Test
     void loadRejectsExportThatIsTruncatedBetweenLines() throws IOException {
         var output = new ByteArrayOutputStream();
         new Exporter(new SiteScanner(site, 2), output).exportDocuments(null);

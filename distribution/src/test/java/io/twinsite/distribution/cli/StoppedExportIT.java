@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.distribution.fixture.Commands;
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.protocol.config.Address;
-import io.twinsite.testing.ExpectedFailure;
 import io.twinsite.tools.load.BulkLoader;
 import io.twinsite.tools.load.RecordReader;
 import java.io.IOException;
@@ -28,7 +27,6 @@ class StoppedExportIT {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "error of the load")
     void loadRejectsOutputAfterSigkill() throws IOException, InterruptedException {
         assertLoadRejectsOutput(Process::destroyForcibly);
     }
