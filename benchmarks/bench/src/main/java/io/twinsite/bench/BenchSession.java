@@ -17,6 +17,7 @@ import io.twinsite.model.Site;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.VerifyReport;
+import io.twinsite.tools.Share;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.report.Verification;
@@ -39,6 +40,7 @@ public final class BenchSession implements AutoCloseable {
     private final History history;
     private final WorkerPool workers;
     private final ClusterObserver observer;
+    private final ApiClient conflictClient;
     private final ConflictLogReader conflictLogs;
 
     /** Connects to both sites. {@code progress} receives one sentence for each phase. */
@@ -47,9 +49,12 @@ public final class BenchSession implements AutoCloseable {
         this.workload = workload;
         this.settings = settings;
         this.progress = progress;
-        this.observer = new ClusterObserver(ApiClient.forCluster(cluster));
+        Share share = settings.share();
+        this.observer = new ClusterObserver(ApiClient.forCluster(cluster.rotateNodes(share.index(), share.count())));
+        // Halfway to the next client's node, because the export of the conflict logs is the largest HTTP request.
+        this.conflictClient = ApiClient.forCluster(cluster.rotateNodes(2 * share.index() + 1, 2 * share.count()));
         this.conflictLogs = new ConflictLogReader(
-                observer.client(), workload.keys(), workload.reusesDocuments() ? Instant.now() : null);
+                conflictClient, workload.keys(), workload.reusesDocuments() ? Instant.now() : null);
         this.history = new History(settings.historyDirectory());
         this.workers = new WorkerPool(cluster, workload, settings.threadCount(), history);
     }
@@ -118,6 +123,7 @@ public final class BenchSession implements AutoCloseable {
     public void close() {
         workers.close();
         observer.client().close();
+        conflictClient.close();
         history.close();
     }
 

@@ -56,7 +56,8 @@ final class ImporterCommand implements Runnable {
     public void run() {
         var settings =
                 new ImporterSettings(site, new Share(importerIndex, importerCount), startsAtEnd, rewritesBody, delay);
-        try (var importer = new Importer(clusterOptions.readClusterFile(), settings)) {
+        try (var importer =
+                new Importer(clusterOptions.readClusterFile().rotateNodes(importerIndex, importerCount), settings)) {
             Importer.Statistics previous = null;
             while (true) {
                 Importer.Statistics current = importer.getStatistics();

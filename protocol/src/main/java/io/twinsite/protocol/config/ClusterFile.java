@@ -2,6 +2,8 @@ package io.twinsite.protocol.config;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -84,6 +86,21 @@ public record ClusterFile(
                                 .toList()))
                 .toList();
         return new ClusterFile(username, password, bucket, caFile, retainedSites);
+    }
+
+    /**
+     * Returns this cluster with each site's nodes rotated by {@code index / count} of their number. A client sends its
+     * HTTP requests to the first responsive node, so this spreads {@code count} clients evenly.
+     */
+    public ClusterFile rotateNodes(int index, int count) {
+        List<SiteEntry> rotatedSites = sites.stream()
+                .map(site -> {
+                    var nodes = new ArrayList<>(site.nodes());
+                    Collections.rotate(nodes, (int) ((long) -index * nodes.size() / count));
+                    return SiteEntry.of(site.name(), List.copyOf(nodes));
+                })
+                .toList();
+        return new ClusterFile(username, password, bucket, caFile, rotatedSites);
     }
 
     public NodeEntry getNode(NodeName name) {

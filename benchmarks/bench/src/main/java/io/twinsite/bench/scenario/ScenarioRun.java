@@ -166,16 +166,17 @@ public final class ScenarioRun {
     void startImporters(boolean rewritesBody, Duration delay) {
         for (String site : Sites.NAMES) {
             var share = options.getClientSettings().share();
+            ClusterFile cluster = clusterFile.rotateNodes(share.index(), share.count());
             try {
                 importers.add(new Importer(
-                        clusterFile, new ImporterSettings(site, share, /* startsAtEnd= */ true, rewritesBody, delay)));
+                        cluster, new ImporterSettings(site, share, /* startsAtEnd= */ true, rewritesBody, delay)));
             } catch (ApiException refusal) {
                 if (refusal.getCode() != ProblemCode.INVALID_REQUEST) {
                     throw refusal;
                 }
                 // An upgrade test begins on a release that cannot name the end of its feed.
                 importers.add(new Importer(
-                        clusterFile, new ImporterSettings(site, share, /* startsAtEnd= */ false, rewritesBody, delay)));
+                        cluster, new ImporterSettings(site, share, /* startsAtEnd= */ false, rewritesBody, delay)));
             }
         }
     }
