@@ -184,6 +184,10 @@ paths:
       - $ref: "#/components/parameters/Key"
       - $ref: "#/components/parameters/IfMatch"
       - { name: If-None-Match, in: header, description: Requires an absent document., schema: { enum: ["*"] } }
+      - name: Leader-Only
+        in: header
+        description: With true, a node that does not lead the key's partition answers 503 instead of forwarding the write.
+        schema: { type: boolean, default: false }
     put:
       operationId: putContent
       summary: Replace the body, the flags and the user attributes in one write

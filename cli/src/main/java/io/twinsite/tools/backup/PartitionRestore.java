@@ -69,7 +69,7 @@ final class PartitionRestore {
     }
 
     private static void requireDefiniteOutcome(Key key, WriteOutcome outcome) {
-        if (outcome.status() != WriteOutcome.Status.WRITTEN && outcome.status() != WriteOutcome.Status.REJECTED) {
+        if (outcome.status() != WriteOutcome.Status.WRITTEN && !outcome.isSkipped()) {
             throw new ToolException("the restore stopped at a failed write; run it again to continue: key=%s, %s"
                     .formatted(key, outcome.detail()));
         }
@@ -82,7 +82,7 @@ final class PartitionRestore {
                 return;
             }
             requireDefiniteOutcome(write.key(), outcome);
-            if (outcome.status() == WriteOutcome.Status.REJECTED) {
+            if (outcome.isSkipped()) {
                 skipped = skipped.withKey(write.key());
             } else if (write.mode() == ContentWrite.Mode.INSERT) {
                 created = created.withKey(write.key());

@@ -53,7 +53,9 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--overwrite", description = "Replace existing documents.")
     private boolean overwrite;
 
-    @Option(names = "--allow-incomplete", description = "Accept a part of an export: its first line without its last.")
+    @Option(
+            names = "--allow-incomplete",
+            description = "Accept a part of an export: its first line without its last, or an empty input.")
     private boolean allowsIncomplete;
 
     @Override
@@ -87,7 +89,11 @@ final class LoadCommand implements Callable<Integer> {
         String summary = "Loaded %s documents in %s."
                 .formatted(formatCount(result.loadedCount()), formatMillis(result.elapsedMillis()));
         if (result.retriedCount() > 0) {
-            summary += " Sent %s others twice.".formatted(formatCount(result.retriedCount()));
+            summary += " %s writes got no answer at first.".formatted(formatCount(result.retriedCount()));
+        }
+        if (result.supersededCount() > 0) {
+            summary += " Kept another client's concurrent write to %s keys, such as %s."
+                    .formatted(formatCount(result.supersededCount()), String.join(", ", result.supersededKeys()));
         }
         return result.skippedCount() == 0
                 ? summary

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -30,6 +31,7 @@ import java.util.concurrent.Future;
 public final class KvClient implements AutoCloseable {
     private static final long TICK_MILLIS = 20;
     private static final int TICKS_PER_MAINTENANCE = 10;
+    private static final long HANDSHAKE_GRACE_SECONDS = 2;
     private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
 
     private final EventLoop eventLoop;
@@ -58,22 +60,35 @@ public final class KvClient implements AutoCloseable {
     }
 
     /**
-     * Blocks until the handshake with every node of {@code site} has succeeded or failed.
+     * Blocks until the handshake with every node of {@code site} has succeeded or failed, or until shortly after the
+     * first success, because a paused node answers no handshake.
      *
      * @throws UncheckedIOException if none succeeded
      */
     public static KvClient connect(EventLoop eventLoop, ClusterFile cluster, String site) {
         var router = new KvRouter(eventLoop, cluster, site);
-        Throwable failure = CompletableFuture.supplyAsync(router::connectNodes, eventLoop)
-                .thenCompose(handshakes -> CompletableFuture.allOf(handshakes.toArray(CompletableFuture[]::new)))
+        var handshakes = CompletableFuture.supplyAsync(router::connectNodes, eventLoop);
+        // The client's timer also expires the handshakes.
+        var client = new KvClient(eventLoop, router);
+        Throwable failure = handshakes
+                .thenCompose(KvClient::combineHandshakes)
                 .handle((_, exception) -> exception)
                 .join();
         if (failure != null && router.getClusterMap().nodes().isEmpty()) {
+            client.close();
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
             String message = "cannot connect to any KV port: site=%s, cause=%s".formatted(site, cause.getMessage());
             throw new UncheckedIOException(message, new IOException(message, cause));
         }
-        return new KvClient(eventLoop, router);
+        return client;
+    }
+
+    private static CompletableFuture<Void> combineHandshakes(List<CompletableFuture<Void>> handshakes) {
+        var result = CompletableFuture.allOf(handshakes.toArray(CompletableFuture[]::new));
+        for (CompletableFuture<Void> handshake : handshakes) {
+            var _ = handshake.thenCompose(_ -> result.orTimeout(HANDSHAKE_GRACE_SECONDS, SECONDS));
+        }
+        return result;
     }
 
     public ClusterMap getClusterMap() {

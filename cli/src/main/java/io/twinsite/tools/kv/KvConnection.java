@@ -131,7 +131,9 @@ final class KvConnection {
     }
 
     private void closeIfInactive(long nowNanos, long timeoutNanos) {
-        if (nowNanos - lastInputNanos > timeoutNanos) {
+        if (isOpen() && nowNanos - lastInputNanos > timeoutNanos) {
+            // After an orderly close, the kernel would keep retransmitting requests that the caller has given up.
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
             close("the node does not answer");
         }
     }

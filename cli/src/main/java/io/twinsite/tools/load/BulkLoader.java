@@ -3,6 +3,8 @@ package io.twinsite.tools.load;
 import io.twinsite.tools.ToolException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,15 +16,17 @@ import org.jspecify.annotations.Nullable;
 public final class BulkLoader {
     private static final int MAX_PENDING_COUNT = 4096;
     private static final int MAX_PENDING_BYTES = 32 << 20;
+    private static final int MAX_LISTED_KEY_COUNT = 10;
 
     private final WriteWindow window;
     private final ContentWrite.Mode mode;
+    private final List<String> supersededKeys = new ArrayList<>();
     private long loadedCount;
     private long skippedCount;
+    private long supersededCount;
     private long retriedCount;
     private long failedCount;
     private long lastSentLineNumber;
-    private @Nullable String retryError;
     private @Nullable String writeError;
 
     public BulkLoader(Function<ContentWrite, CompletableFuture<WriteOutcome>> sender, boolean overwrite) {
@@ -50,25 +54,32 @@ public final class BulkLoader {
                         writeError == null
                                 ? null
                                 : writeError + "; the lines up to %d were sent".formatted(lastSentLineNumber),
-                        recordError,
-                        retryError)
+                        recordError)
                 .filter(Objects::nonNull)
                 .reduce((first, second) -> first + "; " + second)
                 .orElse(null);
-        return new LoadResult(loadedCount, skippedCount, retriedCount, failedCount, elapsedMillis, error);
+        return new LoadResult(
+                loadedCount,
+                skippedCount,
+                supersededCount,
+                List.copyOf(supersededKeys),
+                retriedCount,
+                failedCount,
+                elapsedMillis,
+                error);
     }
 
     private void submitWrite(LoadRecord record) {
         lastSentLineNumber = record.lineNumber();
         window.submitWrite(new ContentWrite(record.key(), record.content(), mode), outcome -> {
+            retriedCount += outcome.hadUnansweredAttempt() ? 1 : 0;
             if (outcome.status() == WriteOutcome.Status.WRITTEN) {
                 loadedCount++;
             } else if (outcome.status() == WriteOutcome.Status.REJECTED && mode == ContentWrite.Mode.INSERT) {
                 skippedCount++;
-            } else if (outcome.status() == WriteOutcome.Status.RETRIED) {
-                if (retriedCount++ == 0) {
-                    retryError = "line %d was sent twice, and the load continued: key=%s, %s"
-                            .formatted(record.lineNumber(), record.key(), outcome.detail());
+            } else if (outcome.status() == WriteOutcome.Status.SUPERSEDED) {
+                if (supersededCount++ < MAX_LISTED_KEY_COUNT) {
+                    supersededKeys.add(record.key().toString());
                 }
             } else if (failedCount++ == 0) {
                 writeError = "line %d: the write failed: key=%s, %s"

@@ -1,17 +1,22 @@
 package io.twinsite.tools.load;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of a load.
  *
  * @param skippedCount records whose key already existed
- * @param retriedCount records that were sent twice, and whose unanswered first attempt may still take effect
+ * @param supersededCount records whose key another client wrote while the load's write was unanswered or queued
+ * @param supersededKeys the first few of those keys
+ * @param retriedCount records with an unanswered attempt; each is also in one of the other counts
  * @param error the bad record or failed write that stopped the load; null if the load is complete
  */
 public record LoadResult(
         long loadedCount,
         long skippedCount,
+        long supersededCount,
+        List<String> supersededKeys,
         long retriedCount,
         long failedCount,
         long elapsedMillis,

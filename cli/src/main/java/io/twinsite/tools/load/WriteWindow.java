@@ -16,7 +16,6 @@ public final class WriteWindow {
     private final int maxPendingBytes;
     private final LinkedHashMap<Key, PendingWrite> pendingWrites = new LinkedHashMap<>();
     private long pendingBytes;
-    private boolean hasFailed;
 
     public WriteWindow(
             Function<ContentWrite, CompletableFuture<WriteOutcome>> sender, int maxPendingCount, int maxPendingBytes) {
@@ -45,30 +44,6 @@ public final class WriteWindow {
     private void completeOldestWrite() {
         PendingWrite pending = pendingWrites.pollFirstEntry().getValue();
         pendingBytes -= pending.write().content().getSizeBytes();
-        WriteOutcome outcome = pending.outcome().join();
-        if (outcome.status() == WriteOutcome.Status.AMBIGUOUS && !hasFailed) {
-            outcome = retryWrite(pending.write(), outcome);
-        }
-        hasFailed |=
-                outcome.status() == WriteOutcome.Status.AMBIGUOUS || outcome.status() == WriteOutcome.Status.FAILED;
-        pending.listener().accept(outcome);
-    }
-
-    private WriteOutcome retryWrite(ContentWrite write, WriteOutcome firstOutcome) {
-        WriteOutcome outcome = sender.apply(write).join();
-        // Only a CAS fences the first attempt. An upsert would replace a later write, and an insert undo a later
-        // delete.
-        boolean hidesFirstAttempt = switch (write.mode()) {
-            case REPLACE -> false;
-            case UPSERT -> outcome.status() == WriteOutcome.Status.WRITTEN;
-            case INSERT ->
-                outcome.status() == WriteOutcome.Status.WRITTEN || outcome.status() == WriteOutcome.Status.REJECTED;
-        };
-        return hidesFirstAttempt
-                ? new WriteOutcome(
-                        WriteOutcome.Status.RETRIED,
-                        "an unanswered attempt can still take effect until its node has restarted or responds again: "
-                                + firstOutcome.detail())
-                : outcome;
+        pending.listener().accept(pending.outcome().join());
     }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkLoaderTest {
@@ -20,14 +19,22 @@ class BulkLoaderTest {
             {"key": "second", "body": 2}
             """;
 
-    @ParameterizedTest
-    @CsvSource({"true, WRITTEN", "false, WRITTEN", "false, REJECTED"})
-    void reportsUnansweredAttemptInsteadOfSuccessOrSkip(boolean overwrite, Status retryStatus) throws IOException {
-        LoadResult result = loadRecords(overwrite, Status.AMBIGUOUS, Status.WRITTEN, retryStatus);
+    @Test
+    void continuesAfterSupersededWriteAndNamesItsKey() throws IOException {
+        LoadResult result = loadRecords(true, Status.SUPERSEDED, Status.WRITTEN);
 
-        assertThat(result.skippedCount()).isZero();
-        assertThat(result.error()).contains("line 1", "key=first", "can still take effect");
+        assertThat(result.error()).isNull();
         assertThat(result.loadedCount()).isEqualTo(1);
+        assertThat(result.supersededCount()).isEqualTo(1);
+        assertThat(result.supersededKeys()).containsExactly("first");
+    }
+
+    @Test
+    void failsIfOutcomeStaysUnknown() throws IOException {
+        LoadResult result = loadRecords(false, Status.AMBIGUOUS, Status.WRITTEN);
+
+        assertThat(result.error()).contains("line 1", "key=first");
+        assertThat(result.failedCount()).isEqualTo(1);
     }
 
     @Test

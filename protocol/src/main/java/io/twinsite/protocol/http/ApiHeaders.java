@@ -7,6 +7,9 @@ public final class ApiHeaders {
     /** The KV protocol's 32 flag bits as an unsigned decimal. */
     public static final String DOCUMENT_FLAGS = "Document-Flags";
 
+    /** With {@code true}, a node that does not lead the partition refuses a content write instead of forwarding it. */
+    public static final String LEADER_ONLY = "Leader-Only";
+
     public static final String PREFER = "Prefer";
     public static final String PREFERENCE_APPLIED = "Preference-Applied";
     public static final String RESPOND_ASYNC = "respond-async";

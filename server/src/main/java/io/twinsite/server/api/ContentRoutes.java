@@ -10,6 +10,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
+import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.server.gateway.DocumentGateway;
@@ -40,7 +41,14 @@ final class ContentRoutes {
         Content content = decodeContent(request.body());
         Condition condition = DocumentHeaders.findCondition(request).orElse(Condition.NONE);
         Update update = ContentWrites.createReplacement(content);
-        return StoreResponses.executeWrite(documents, request, new Request.Write(key, update, condition), true);
+        var write = new Request.Write(key, update, condition);
+        String leaderOnly = request.findHeader(ApiHeaders.LEADER_ONLY).orElse("false");
+        return switch (leaderOnly) {
+            case "false" -> StoreResponses.executeWrite(documents, request, write, true);
+            case "true" -> StoreResponses.continueWrite(documents.startWriteAtThisNode(write), true);
+            default ->
+                throw ApiException.ofInvalidRequest("Leader-Only must be true or false: Leader-Only=" + leaderOnly);
+        };
     }
 
     private static Content decodeContent(byte[] body) {

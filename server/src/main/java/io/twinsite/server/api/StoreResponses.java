@@ -34,7 +34,11 @@ final class StoreResponses {
         if (request.body().length <= HttpLimits.PRIVATE_BYTES) {
             return toWriteResponse(documents.executeRequest(write), isConditional);
         }
-        Supplier<Response> result = documents.startWrite(write);
+        return continueWrite(documents.startWrite(write), isConditional);
+    }
+
+    /** Releases the request's buffers, and then waits for {@code result}. */
+    static ApiResponse continueWrite(Supplier<Response> result, boolean isConditional) {
         return ApiResponse.ofContinuation(() -> toWriteResponse(result.get(), isConditional));
     }
 

@@ -83,6 +83,11 @@ public final class DocumentGateway {
         return queuedWrites.startWrite(write);
     }
 
+    /** Like {@link #startWrite}, but fails instead of forwarding {@code write} to another node. */
+    public Supplier<Response> startWriteAtThisNode(Request.Write write) {
+        return queuedWrites.startWriteAtThisNode(write);
+    }
+
     /**
      * Reads a document with its body. A large body is read only once memory is reserved for it, so that many
      * concurrent readers queue here instead of filling the heap and the connection to the leader.

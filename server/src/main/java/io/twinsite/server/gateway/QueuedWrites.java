@@ -62,7 +62,21 @@ final class QueuedWrites {
 
     /** See {@link DocumentGateway#startWrite}. */
     Supplier<Response> startWrite(Request.Write write) {
-        Progress progress = router.callLeader(router.getLocalSite(), write.key(), startProcedure, write, policy);
+        return createResultSupplier(
+                router.callLeader(router.getLocalSite(), write.key(), startProcedure, write, policy));
+    }
+
+    /** See {@link DocumentGateway#startWriteAtThisNode}. */
+    Supplier<Response> startWriteAtThisNode(Request.Write write) {
+        try {
+            return createResultSupplier(startLocally(write));
+        } catch (NotLeaderException _) {
+            return () -> new Response.Failure(
+                    ErrorCode.NOT_LEADER, "this node does not lead the key's partition: node=" + services.self());
+        }
+    }
+
+    private Supplier<Response> createResultSupplier(Progress progress) {
         return () -> Objects.requireNonNullElseGet(progress.response(), () -> awaitResult(progress));
     }
 
