@@ -81,6 +81,16 @@ public final class LocalClusterOptions {
         jvmOptions = requireNonNullElse(jvmOptions, options);
     }
 
+    /** Sizes a new cluster for {@code cpuCount} CPUs instead of all those of this machine. */
+    public void setSizeIfAbsent(int cpuCount, int partitionCount) {
+        partitions = requireNonNullElse(partitions, partitionCount);
+        if (nodeCpus == null) {
+            int nodeCount = overrideSettings(LocalSettings.DEFAULTS).getNodeCount();
+            shards = requireNonNullElse(shards, NodeSizing.computeShardCount(cpuCount, nodeCount));
+            NodeSizing.extendElectionTimeout(tuning, cpuCount, nodeCount);
+        }
+    }
+
     void setBasePortIfAbsent(int port) {
         basePort = requireNonNullElse(basePort, port);
     }

@@ -10,6 +10,7 @@ import io.twinsite.protocol.http.ApiJson;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Map;
 
 /** Each node's share of this machine. Explicit settings take precedence. */
 public record NodeSizing(int shardCount, ByteSize heap, Tuning tuning) {
@@ -37,16 +38,14 @@ public record NodeSizing(int shardCount, ByteSize heap, Tuning tuning) {
     static NodeSizing compute(LocalSettings settings, int cpuCount, ByteSize memory) {
         int nodeCount = settings.getNodeCount();
         long nodeMebibytes = memory.bytes() / ByteSize.ofMebibytes(nodeCount).bytes();
-        int shardCount = Math.clamp(cpuCount / nodeCount, 1, MAX_SHARD_COUNT);
+        int shardCount = computeShardCount(cpuCount, nodeCount);
         int heapMebibytes = Math.clamp(nodeMebibytes / MEMORY_TO_HEAP_RATIO, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
         int cacheMebibytes =
                 Math.clamp(nodeMebibytes / MEMORY_TO_CACHE_RATIO, MIN_CACHE_MEBIBYTES, MAX_CACHE_MEBIBYTES);
 
         var tuning = new HashMap<>(settings.tuning());
         tuning.putIfAbsent("cache_size", ByteSize.ofMebibytes(cacheMebibytes).toString());
-        if (cpuCount < nodeCount) {
-            tuning.putIfAbsent("election_timeout", OVERSUBSCRIBED_ELECTION_TIMEOUT);
-        }
+        extendElectionTimeout(tuning, cpuCount, nodeCount);
         if (settings.nodeCpus() != null && cpuCount % nodeCount == 0) {
             // Each node has its own CPUs; see CpuList.selectShare.
             tuning.putIfAbsent("pin_shards", "true");
@@ -55,5 +54,15 @@ public record NodeSizing(int shardCount, ByteSize heap, Tuning tuning) {
                 requireNonNullElse(settings.shards(), shardCount),
                 requireNonNullElse(settings.heap(), ByteSize.ofMebibytes(heapMebibytes)),
                 ConfigFiles.parse("--set", ApiJson.toBytes(tuning), Path.of(""), Tuning.class, Tuning.DEFAULTS));
+    }
+
+    static int computeShardCount(int cpuCount, int nodeCount) {
+        return Math.clamp(cpuCount / nodeCount, 1, MAX_SHARD_COUNT);
+    }
+
+    static void extendElectionTimeout(Map<String, String> tuning, int cpuCount, int nodeCount) {
+        if (cpuCount < nodeCount) {
+            tuning.putIfAbsent("election_timeout", OVERSUBSCRIBED_ELECTION_TIMEOUT);
+        }
     }
 }

@@ -23,8 +23,22 @@ class NodeSizingTest {
     }
 
     @Test
+    void fitsFewAvailableCpusOfLargeMachine() {
+        var options = LocalClusterOptions.parse();
+        options.setSizeIfAbsent(2, 32);
+        var settings = options.overrideSettings(LocalSettings.DEFAULTS);
+
+        var sizing = NodeSizing.compute(settings, 64, MEMORY);
+
+        assertThat(settings.partitions()).isEqualTo(32);
+        assertThat(sizing.shardCount()).isEqualTo(1);
+        assertThat(sizing.tuning().electionTimeout()).isGreaterThan(Tuning.DEFAULTS.electionTimeout());
+    }
+
+    @Test
     void prefersExplicitOptions() {
         var options = LocalClusterOptions.parse("--shards=3", "--heap=5GiB", "--set=election_timeout=700ms");
+        options.setSizeIfAbsent(2, 32);
 
         var sizing = NodeSizing.compute(options.overrideSettings(LocalSettings.DEFAULTS), 2, MEMORY);
 

@@ -58,8 +58,7 @@ public final class Demo {
         this.seed = seed;
     }
 
-    /** Returns whether every promise held. */
-    public boolean runSteps() {
+    public CheckReport runSteps() {
         startSites();
         printStep("Write at both sites");
         try (var session = BenchSession.open(cluster.getClusterFile(), createWorkload(), Terminal::printLine)) {
@@ -76,7 +75,7 @@ public final class Demo {
             CheckReport report = session.checkPromises();
             printCheck(report);
             showExampleConflict();
-            return report.isPassed();
+            return report;
         }
     }
 
