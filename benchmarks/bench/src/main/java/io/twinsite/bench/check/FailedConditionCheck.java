@@ -39,7 +39,11 @@ final class FailedConditionCheck {
 
     /** Importers change a CAS without a trace in the history, so only a later response with that CAS refutes a mismatch. */
     void checkCasMismatches() {
-        Map<Long, Operation> earliestByCas = selectFailures(Outcome.CAS_MISMATCH).stream()
+        List<Operation> mismatches = selectFailures(Outcome.CAS_MISMATCH);
+        if (mismatches.isEmpty()) {
+            return;
+        }
+        Map<Long, Operation> earliestByCas = mismatches.stream()
                 .filter(mismatch -> mismatch.getDocumentCas() > 0)
                 .collect(Collectors.toMap(
                         Operation::cas,
@@ -118,6 +122,9 @@ final class FailedConditionCheck {
     }
 
     private List<Operation> selectFailures(Outcome outcome) {
+        if (site.failedWrites().isEmpty() && site.failedReads().isEmpty()) {
+            return List.of();
+        }
         return Stream.concat(site.failedWrites().stream(), site.failedReads().stream())
                 .filter(failure -> failure.outcome() == outcome)
                 .toList();

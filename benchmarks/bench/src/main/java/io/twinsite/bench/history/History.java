@@ -67,10 +67,10 @@ public final class History implements AutoCloseable {
         var operationsByKey = new HashMap<Integer, List<Operation>>();
         try {
             var input = Channels.newInputStream(bucketFiles.get(bucket).position(0));
-            for (byte[] block = input.readNBytes(BLOCK_BYTES);
-                    block.length > 0;
-                    block = input.readNBytes(BLOCK_BYTES)) {
-                var reader = new ByteReader(block);
+            byte[] block = new byte[BLOCK_BYTES];
+            int byteCount;
+            while ((byteCount = input.readNBytes(block, 0, BLOCK_BYTES)) > 0) {
+                var reader = new ByteReader(block, 0, byteCount);
                 while (reader.hasRemaining()) {
                     var operation = Operation.readFrom(reader);
                     operationsByKey

@@ -76,7 +76,12 @@ public final class DocumentGenerator {
     }
 
     private Template sampleEvent() {
-        return EVENTS[random.nextInt(EVENTS.length)];
+        return EVENTS[sampleIndex(EVENTS.length)];
+    }
+
+    /** A body takes about 70 samples, and {@code nextInt(bound)} divides for each. */
+    private int sampleIndex(int bound) {
+        return (int) Math.unsignedMultiplyHigh(random.nextLong(), bound);
     }
 
     private int writeTemplate(byte[] body, int offset, Template template) {
@@ -88,6 +93,6 @@ public final class DocumentGenerator {
     }
 
     private void writeDigits(byte[] body, int offset, int digitCount) {
-        System.arraycopy(DIGIT_GROUPS, random.nextInt(GROUP_COUNT) * GROUP_DIGITS, body, offset, digitCount);
+        System.arraycopy(DIGIT_GROUPS, sampleIndex(GROUP_COUNT) * GROUP_DIGITS, body, offset, digitCount);
     }
 }
