@@ -26,6 +26,29 @@ Every run without indeterminate writes had exactly as many records as predicted 
   of 16,384 documents is cheaper, but a compressor with a long window could memorize it. The first template compressed
   4.6x in a batch, which flattered the link; four more random digits per event gave 4.3x.
 
+### Headroom over faster servers
+
+async-profiler on one `bench` process, standard mix, `--zipf 0 --keys 150000 --concurrency 2048 --threads 2 --no-importers --skip-verify`, 20 s against
+2 x 3 nodes of 0.3.0 on a busy machine. Each figure is the whole run's samples divided by its acknowledged writes, so it includes the preload and the final reads.
+Three alternating runs each:
+
+| CPU per write, µs | Before | After |
+|---|---|---|
+| Generator threads, with their sockets | 2.43, 1.89, 2.26 | 1.91, 1.88, 1.90 |
+| Checker | 0.63, 0.41, 0.31 | 0.35, 0.28, 0.33 |
+| Garbage collector | 0.19, 0.15, 0.12 | 0.11, 0.10, 0.10 |
+| History files and conflict logs | 0.17, 0.18, 0.13 | 0.13, 0.13, 0.12 |
+
+The changes were a multiplication instead of the division in `nextInt(bound)`, which had 8% of the generator's samples, and no streams for keys without failed requests and one
+read buffer per bucket in the checker. They were measured together, and the gain is within the spread of the runs. The servers took 172 µs per write in a longer run,
+so servers at a third of that still cost over 20 times as much as `bench`, and one generator thread suffices for an estimated 500,000 writes/s. The largest remaining cost is the socket write, at 0.3 µs.
+
+Before the changes the generator allocated 2.4 KB per write, of which 1.0 KB is the body and 0.4 KB the responses, and the checker 1.2 KB. Generating the body straight into the socket's buffer was not built: it could save no
+more than a part of the collector's 0.1 µs.
+
+In a run on 96 nodes, every client sent its status polls and its export of the conflict logs to the first node, which ran at 85% against a median of 24%.
+Each client now rotates the node list by its index. A single client still polls the first node, so the fault scenarios observe the cluster as before.
+
 ## Wrong guesses about P4
 
 A client cannot see a replicated write arrive at a locked document, yet P4 counts from the lock in force on arrival.

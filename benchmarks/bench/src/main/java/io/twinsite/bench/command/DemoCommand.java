@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -57,7 +58,9 @@ public final class DemoCommand implements Subcommand {
         CheckReport report = null;
         double waitRatio;
         try (var temporary = new TemporaryCluster(localOptions);
-                var monitor = new CpuWaitMonitor(temporary.getCluster().getProcesses())) {
+                var monitor = new CpuWaitMonitor(temporary.getCluster().getProcesses().stream()
+                        .<LongSupplier>map(process -> process::getPid)
+                        .toList())) {
             Terminal.printLine("Twinsite demo in %s, seed %d"
                     .formatted(temporary.getCluster().getDirectory(), seed));
             Terminal.printLine("Sized for %d available CPUs.".formatted(sizing.cpuCount()));

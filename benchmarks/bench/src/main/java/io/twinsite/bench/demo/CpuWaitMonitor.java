@@ -3,7 +3,6 @@ package io.twinsite.bench.demo;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.tools.ToolException;
-import io.twinsite.tools.local.ManagedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Samples how long the threads of some processes run, and how long they are runnable without a CPU. Thread-safe. */
@@ -26,7 +26,8 @@ public final class CpuWaitMonitor implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("cpu-wait").daemon().factory());
 
-    public CpuWaitMonitor(List<ManagedProcess> processes) {
+    /** Each of {@code processes} returns a process ID, or throws {@link ToolException} while that process is not running. */
+    public CpuWaitMonitor(List<LongSupplier> processes) {
         var _ = timer.scheduleWithFixedDelay(
                 () -> processes.forEach(this::sampleProcess), INTERVAL_SECONDS, INTERVAL_SECONDS, SECONDS);
     }
@@ -46,8 +47,8 @@ public final class CpuWaitMonitor implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    private void sampleProcess(ManagedProcess process) {
-        try (Stream<Path> threads = Files.list(Path.of("/proc", String.valueOf(process.getPid()), "task"))) {
+    private void sampleProcess(LongSupplier process) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc", String.valueOf(process.getAsLong()), "task"))) {
             threads.forEach(this::sampleThread);
         } catch (IOException | UncheckedIOException | ToolException _) {
             // The process is not running.

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Words the result of a demo. A shortage of CPUs can explain a failure, and never turns it into a pass. */
 public final class DemoVerdict {
-    /** On a machine with spare CPUs, the ratio is below 0.2. */
+    /** At this ratio, waiting for a CPU doubles the duration of every computation. */
     private static final double STARVED_WAIT_RATIO = 1;
 
     private static final Set<String> TIME_LIMIT_LABELS = Stream.of(
