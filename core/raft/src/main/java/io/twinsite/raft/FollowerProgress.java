@@ -33,7 +33,6 @@ final class FollowerProgress {
     private final RaftContext shard;
     private final GroupLog log;
     private final AppendWindow window;
-    private final StateVerification verification;
     private State state = State.REPLICATING;
     private @Nullable SnapshotSender snapshot;
 
@@ -80,24 +79,21 @@ final class FollowerProgress {
 
     private long minRepairIndex;
 
-    /** Whether a snapshot would replace state, and must therefore wait for the {@link #verification}. */
-    private boolean needsVerification;
-
-    /** The index of the last snapshot that was sent in full, or 0 if the replica has caught up since. */
-    private long sentSnapshotIndex;
-
-    /** Whether the replica installed a snapshot, and a compaction removed later entries before it caught up. */
-    private boolean isSnapshotRepeated;
+    /**
+     * The index after which the replica will need entries: the end of its log or of its snapshot, or the base index
+     * until it has answered. Unlike {@link #matchIndex}, it is an estimate, and outlasts the replica's restart.
+     */
+    private long storedIndex;
 
     FollowerProgress(Replica replica, Peer peer, FollowerSet followers) {
         this.replica = replica;
         this.shard = replica.shard;
         this.log = replica.log;
         this.peer = peer;
-        this.verification = new StateVerification(replica);
         this.window = new AppendWindow(log, peer, () -> followers.isSpareVoter(this), this::sendPending);
         // The last entry is the one that started the term or added this replica.
         this.nextIndex = log.getLastIndex();
+        this.storedIndex = log.getBaseIndex();
         recordProgress();
     }
 
@@ -206,16 +202,14 @@ final class FollowerProgress {
                 : Long.MAX_VALUE;
     }
 
-    /** Returns the highest index that may be compacted without restarting a catch-up that is making progress. */
-    long getCompactionLimit() {
-        if (state == State.SNAPSHOTTING) {
-            return snapshot == null ? Long.MAX_VALUE : snapshot.snapshotIndex;
-        }
-        long progressMillis = Math.max(lastProgressMillis, peer.catchUpSweep.getLastAdvanceMillis());
-        if (!peer.isReachable() || shard.getNowMillis() - progressMillis >= shard.settings.getStallTimeoutMillis()) {
-            return Long.MAX_VALUE;
-        }
-        return state == State.REPLICATING ? matchIndex : nextIndex - 1;
+    /** Returns the highest index that may be compacted without causing a snapshot that {@code retention} avoids. */
+    long getCompactionLimit(LogRetention retention) {
+        boolean isRetained = switch (retention) {
+            case ALL_MEMBERS -> true;
+            case PROGRESSING_MEMBERS -> isProgressing();
+            case NONE -> false;
+        };
+        return isRetained && storedIndex >= log.getBaseIndex() ? storedIndex : Long.MAX_VALUE;
     }
 
     FollowerStatus getStatus() {
@@ -285,7 +279,7 @@ final class FollowerProgress {
         if (!peer.isReachable()) {
             return false;
         }
-        continueVerification();
+        startRequestedRepair();
         boolean isAwaitingReply =
                 state != State.REPLICATING || matchIndex < nextIndex - 1 || isRecovering || isAwaitingReport;
         if (isAwaitingReply && shard.getNowMillis() >= probeMillis) {
@@ -300,14 +294,6 @@ final class FollowerProgress {
             replica.send(peer, new Commit(sentCommitIndex));
         }
         return isAwaitingReply || isCommitUnsent || matchIndex < log.getLastIndex() || isRepairRequested();
-    }
-
-    /** Continues the reads that waited for a time slice. */
-    void resumeReading() {
-        if (peer.isReachable()) {
-            continueVerification();
-            sendPending();
-        }
     }
 
     void sendPending() {
@@ -337,21 +323,26 @@ final class FollowerProgress {
         return shard.getNowMillis() < repairRequestExpiryMillis;
     }
 
-    // A damaged replica receives entries meanwhile, because commits may need it.
-    private void continueVerification() {
-        if (state == State.SNAPSHOTTING && needsVerification) {
-            needsVerification = !verification.verifyNextChunks();
-        } else if (state != State.REPLICATING || !isRepairRequested()) {
-            verification.releaseExport();
-        } else if (replica.stateMachine.getAppliedIndex() >= minRepairIndex && verification.verifyNextChunks()) {
+    private boolean isProgressing() {
+        long progressMillis = Math.max(lastProgressMillis, peer.catchUpSweep.getLastAdvanceMillis());
+        return snapshot != null
+                || (peer.isReachable()
+                        && shard.getNowMillis() - progressMillis < shard.settings.getStallTimeoutMillis());
+    }
+
+    // A damaged replica receives entries until its snapshot can start, because commits may need it.
+    private void startRequestedRepair() {
+        if (state == State.REPLICATING
+                && isRepairRequested()
+                && replica.stateMachine.getAppliedIndex() >= minRepairIndex
+                && SnapshotSender.canStart(replica)) {
             repairRequestExpiryMillis = 0;
-            startSnapshot(false);
+            startSnapshot();
             isRepairing = true;
         }
     }
 
     private void releaseResources() {
-        verification.releaseExport();
         isRepairing = false;
         isDeferring = false;
         urgentIndex = 0;
@@ -389,10 +380,7 @@ final class FollowerProgress {
                 peer.latency.recordSample(timedNanos, shard.getMonotonicNanos());
             }
         }
-        if (sentSnapshotIndex != 0 && isCaughtUp()) {
-            sentSnapshotIndex = 0;
-            isSnapshotRepeated = false;
-        }
+        storedIndex = matchIndex;
     }
 
     private void onRejected(AppendRejected rejected) {
@@ -402,10 +390,10 @@ final class FollowerProgress {
         // Unlike in plain Raft, a follower may lose acknowledged entries, so the match index may decrease.
         long possibleMatch = log.findPossibleMatch(rejected.hint());
         matchIndex = Math.clamp(possibleMatch, 0, matchIndex);
+        storedIndex = Math.min(storedIndex, possibleMatch);
         startProbing(possibleMatch + 1);
         if (possibleMatch < log.getBaseIndex()) {
-            isSnapshotRepeated = sentSnapshotIndex != 0 && rejected.hint().index() >= sentSnapshotIndex;
-            startSnapshot(rejected.hint().index() > 0);
+            startSnapshot();
         }
     }
 
@@ -418,9 +406,8 @@ final class FollowerProgress {
         recordProgress();
     }
 
-    private void startSnapshot(boolean isVerificationNeeded) {
+    private void startSnapshot() {
         startProbing(nextIndex);
-        needsVerification = isVerificationNeeded;
         state = State.SNAPSHOTTING;
     }
 
@@ -430,7 +417,7 @@ final class FollowerProgress {
         }
         while (state == State.REPLICATING && nextIndex <= log.getLastIndex()) {
             if (nextIndex <= log.getUnreadableIndex()) {
-                startSnapshot(nextIndex > 1);
+                startSnapshot();
                 return;
             }
             List<LogEntry> entries = window.acquireEntries(nextIndex);
@@ -478,13 +465,11 @@ final class FollowerProgress {
 
     private void sendSnapshot() {
         if (snapshot == null) {
-            if (!needsVerification && SnapshotSender.canStart(replica)) {
-                // At the same rate, the next compaction would overtake a repeated snapshot too.
-                snapshot = new SnapshotSender(
-                        replica, peer, isSnapshotRepeated ? shard.repeatedSnapshotBytes : shard.snapshotBytes);
+            if (SnapshotSender.canStart(replica)) {
+                snapshot = new SnapshotSender(replica, peer);
+                storedIndex = snapshot.snapshotIndex;
             }
         } else if (snapshot.isComplete() || snapshot.isStalled()) {
-            sentSnapshotIndex = snapshot.isComplete() ? snapshot.snapshotIndex : sentSnapshotIndex;
             startProbing(snapshot.snapshotIndex + 1);
         } else {
             snapshot.sendPending();

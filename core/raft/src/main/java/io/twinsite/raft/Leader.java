@@ -62,8 +62,10 @@ final class Leader {
         return followers;
     }
 
-    long getCompactionLimit() {
-        return followers.findMinimum(FollowerProgress::getCompactionLimit);
+    /** Returns the highest index through which every member that {@code retention} selects, this one too, has the log. */
+    long getCompactionLimit(LogRetention retention) {
+        return Math.min(
+                log.getDurableIndex(), followers.findMinimum(follower -> follower.getCompactionLimit(retention)));
     }
 
     /** Returns the node to hand over to now, or 0. */
@@ -208,7 +210,7 @@ final class Leader {
 
     void resumeReading() {
         for (FollowerProgress follower : followers.getAll()) {
-            follower.resumeReading();
+            follower.sendPending();
         }
     }
 

@@ -12,6 +12,8 @@ sealed interface Message
                 Message.Report,
                 Message.TermStarts,
                 Message.RetainedLog,
+                Message.RetentionQuery,
+                Message.RetentionLimit,
                 Message.EntryCopy {
     /** A message that opens the receiver's replica if needed, and that is answered if its term is stale. */
     sealed interface Request extends Message {}
@@ -84,6 +86,12 @@ sealed interface Message
      * It precedes the sender's other messages until its first election.
      */
     record RetainedLog(LogPosition last) implements Message {}
+
+    /** Asks the leader for a {@link RetentionLimit}. */
+    record RetentionQuery() implements Message {}
+
+    /** States that no member needs an entry up to {@code index} from another replica's log. */
+    record RetentionLimit(long index) implements Message {}
 
     /** States that an entry appended after the receiver's boot was committed without the receiver. */
     record Admission(long barrierIndex) implements FromLeader {}

@@ -50,6 +50,8 @@ final class MessageCodec {
     private static final int ADMITTED_PROCESSES = 22;
     private static final int RETAINED_LOG = 23;
     private static final int REPORT_REQUEST_AFTER_RECOVERY = 24;
+    private static final int RETENTION_QUERY = 25;
+    private static final int RETENTION_LIMIT = 26;
 
     /** A request is encoded as the progress of this ID, which no snapshot has, so earlier releases ignore it. */
     private static final long REQUESTED_SNAPSHOT_ID = 0;
@@ -137,6 +139,8 @@ final class MessageCodec {
                 writer.writeByte(RETAINED_LOG);
                 last.writeTo(writer);
             }
+            case Message.RetentionQuery() -> writer.writeByte(RETENTION_QUERY);
+            case Message.RetentionLimit(long index) -> writeTypeAndCounter(writer, RETENTION_LIMIT, index);
             case AdmittedProcesses processes -> {
                 writer.writeByte(ADMITTED_PROCESSES);
                 processes.writeTo(writer);
@@ -185,6 +189,8 @@ final class MessageCodec {
                 yield new Message.EntryCopy(previous, readEntry(reader, previous.term(), term));
             }
             case RETAINED_LOG -> new Message.RetainedLog(LogPosition.readFrom(reader));
+            case RETENTION_QUERY -> new Message.RetentionQuery();
+            case RETENTION_LIMIT -> new Message.RetentionLimit(reader.readCounter());
             case ADMITTED_PROCESSES -> AdmittedProcesses.readFrom(reader);
             case SNAPSHOT_ABORTED -> new SnapshotAborted(reader.readCounter());
             default -> throw new MalformedDataException("unknown Raft message: type=" + type);

@@ -203,21 +203,13 @@ public final class MultiRaft {
     }
 
     /**
-     * Compacts up to {@code durableIndex}, at which the state machine would reopen after a crash, but keeps what a follower
-     * that is catching up needs. Nothing is kept for an unreachable follower, so compact only when space is needed.
+     * Compacts up to {@code durableIndex}, at which the state machine would reopen after a crash, but keeps what the
+     * members that {@code retention} selects still need. A follower may have to ask its leader first, so repeat the call.
      */
-    public void compactLog(int groupId, long durableIndex) {
+    public void compactLog(int groupId, long durableIndex, LogRetention retention) {
         RaftGroup group = findGroup(groupId);
         if (group != null) {
-            group.compactLog(durableIndex, false);
-        }
-    }
-
-    /** Compacts regardless of followers, whose catch-up may have to start again. For a log store that is out of space. */
-    public void forceCompactLog(int groupId, long durableIndex) {
-        RaftGroup group = findGroup(groupId);
-        if (group != null) {
-            group.compactLog(durableIndex, true);
+            group.compactLog(durableIndex, retention);
         }
     }
 

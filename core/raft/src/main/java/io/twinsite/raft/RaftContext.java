@@ -17,8 +17,6 @@ import java.util.random.RandomGenerator;
 
 /** The services, budgets and time that all groups of a shard share. */
 final class RaftContext implements LinkHost {
-
-    private static final int REPEATED_SNAPSHOT_RATE_FACTOR = 10;
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1_000;
 
@@ -46,10 +44,6 @@ final class RaftContext implements LinkHost {
 
     final Budget cacheBytes;
     final Budget snapshotBytes;
-
-    /** For snapshots to a follower that installed one, and lost the following entries to a compaction. */
-    final Budget repeatedSnapshotBytes;
-
     final Budget snapshotExports;
     final Budget snapshotImports;
     final Budget automaticTransfers = new Budget(LeadershipTransfer.MAX_STARTS_PER_TICK);
@@ -106,7 +100,6 @@ final class RaftContext implements LinkHost {
         this.applyQueue = new ApplyQueue(settings.groupIdLimit());
         this.cacheBytes = new Budget(settings.entryCacheBytes());
         this.snapshotBytes = new Budget(getSnapshotBytes(settings.getHeartbeatIntervalMillis()));
-        this.repeatedSnapshotBytes = new Budget(getSnapshotBytes(settings.getHeartbeatIntervalMillis()));
         this.snapshotExports = new Budget(settings.maxConcurrentSnapshots());
         this.snapshotImports = new Budget(settings.maxConcurrentSnapshots());
         this.lastTickMillis = clock.getMonotonicNanos() / NANOS_PER_MILLI;
@@ -157,7 +150,6 @@ final class RaftContext implements LinkHost {
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
         snapshotBytes.release(getSnapshotBytes(elapsedMillis));
-        repeatedSnapshotBytes.release(REPEATED_SNAPSHOT_RATE_FACTOR * getSnapshotBytes(elapsedMillis));
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
 

@@ -21,6 +21,7 @@ final class RaftGroup implements ReplicatedLog {
     private final RaftContext shard;
     private final LocalRebuild localRebuild;
     private final LearnerEntries learnerEntries;
+    private final RetentionTracker retentionTracker;
     private final SalvageRunner salvage;
     private final LossAcceptanceRunner lossAcceptance;
     private final Runnable progressListener = this::onLogProgress;
@@ -48,6 +49,7 @@ final class RaftGroup implements ReplicatedLog {
         this.localRebuild = new LocalRebuild(replica, follower.snapshots);
         this.election = new Election(replica, recovery, this::becomeLeader);
         this.learnerEntries = new LearnerEntries(replica, election, recovery);
+        this.retentionTracker = new RetentionTracker(replica);
         this.salvage = new SalvageRunner(replica);
         this.lossAcceptance = new LossAcceptanceRunner(replica);
         follower.snapshots.resumeImport();
@@ -312,17 +314,22 @@ final class RaftGroup implements ReplicatedLog {
         replica.log.watchDurability(progressListener);
     }
 
-    void compactLog(long durableIndex, boolean isForced) {
+    void compactLog(long durableIndex, LogRetention retention) {
         if (replica.isMembershipUncertain() || salvage.isRunning()) {
             return;
         }
         replica.saveTermStarts(TermBoundaries.listBoundaries(replica));
         // Without a leader to replace the state, the unapplied entries may be the last copy.
-        if (replica.isDamaged() && isForced && leader == null && follower.getLeaderId() != 0) {
+        if (replica.isDamaged() && retention == LogRetention.NONE && leader == null && follower.getLeaderId() != 0) {
             replica.log.compactThrough(replica.getCommitIndex());
         }
         long index = Math.min(durableIndex, Math.min(replica.getAppliedIndex(), replica.getCommitIndex()));
-        replica.log.compactThrough(leader == null || isForced ? index : Math.min(index, leader.getCompactionLimit()));
+        if (leader != null) {
+            index = Math.min(index, leader.getCompactionLimit(retention));
+        } else if (retention == LogRetention.ALL_MEMBERS) {
+            index = retentionTracker.limitCompaction(index, follower.getLeaderId());
+        }
+        replica.log.compactThrough(index);
     }
 
     void forceRecovery(List<Integer> survivors) {
@@ -388,6 +395,13 @@ final class RaftGroup implements ReplicatedLog {
             case Report report -> onReport(sender, report);
             case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkBoundaries(positions);
             case Message.RetainedLog _ -> {}
+            case Message.RetentionQuery() -> {
+                if (leader != null) {
+                    replica.send(
+                            sender, new Message.RetentionLimit(leader.getCompactionLimit(LogRetention.ALL_MEMBERS)));
+                }
+            }
+            case Message.RetentionLimit(long index) -> retentionTracker.recordLimit(index);
             case AdmittedProcesses processes -> replica.mergeAdmittedProcesses(processes);
             case Message.EntryRequest request -> learnerEntries.onRequest(sender, request);
             case Message.EntryCopy copy -> {

@@ -11,7 +11,7 @@ import io.twinsite.raft.link.LinkSettings;
  * @param peerWindowBytes unacknowledged entry bytes per peer
  * @param entryCacheBytes the cache size above which applied entries are no longer retained for slow followers
  * @param maxConcurrentSnapshots the limit on exports, and separately on imports
- * @param snapshotBytesPerSecond the rate limit of all exports together. Repeated snapshots have a higher one
+ * @param snapshotBytesPerSecond the rate limit of all exports together
  */
 public record RaftSettings(
         int groupIdLimit,

@@ -3,7 +3,6 @@ package io.twinsite.raft;
 import io.twinsite.raft.Message.SnapshotChunk;
 import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
-import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.WorkClass;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,6 @@ final class SnapshotSender {
     private final Replica replica;
     private final RaftContext shard;
     private final Peer peer;
-    private final Budget byteBudget;
     private final SnapshotExport source;
     private @Nullable Message unacknowledgedMessage;
     private long sentChunkCount;
@@ -23,11 +21,10 @@ final class SnapshotSender {
     private long retryMillis;
     private long stallMillis;
 
-    SnapshotSender(Replica replica, Peer peer, Budget byteBudget) {
+    SnapshotSender(Replica replica, Peer peer) {
         this.replica = replica;
         this.shard = replica.shard;
         this.peer = peer;
-        this.byteBudget = byteBudget;
         this.snapshotId = shard.createSnapshotId();
         this.snapshotIndex = replica.stateMachine.getAppliedIndex();
         this.source = replica.stateMachine.exportSnapshot();
@@ -67,12 +64,12 @@ final class SnapshotSender {
         if (unacknowledgedMessage != null) {
             // A chunk may hold a document of any size, so the repetitions of all exports must not share one frame.
             if (shard.getNowMillis() >= retryMillis
-                    && (unacknowledgedMessage instanceof SnapshotOffer || byteBudget.isAvailable())) {
+                    && (unacknowledgedMessage instanceof SnapshotOffer || shard.snapshotBytes.isAvailable())) {
                 transmitMessage(unacknowledgedMessage);
             }
         } else if (!isExhausted
                 && !hasExportFailed
-                && byteBudget.isAvailable()
+                && shard.snapshotBytes.isAvailable()
                 && replica.log.requestSlice(WorkClass.CATCH_UP)
                 && !isAwaitingLoad()) {
             byte[] chunk = replica.readChunk(source, shard.settings.snapshotChunkBytes());
@@ -109,7 +106,7 @@ final class SnapshotSender {
                 : shard.settings.electionTimeoutMillis();
         retryMillis = shard.getNowMillis() + intervalMillis;
         if (message instanceof SnapshotChunk chunk) {
-            byteBudget.acquire(chunk.data().length);
+            shard.snapshotBytes.acquire(chunk.data().length);
         }
         replica.send(peer, message);
     }

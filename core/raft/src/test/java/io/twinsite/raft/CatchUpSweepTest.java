@@ -63,7 +63,7 @@ class CatchUpSweepTest {
         assertThat(cluster.getStatus(3, QUIET_GROUP).lastIndex())
                 .isLessThan(cluster.getStatus(1, QUIET_GROUP).lastIndex());
 
-        cluster.getNode(1).compactLogs(false);
+        cluster.getNode(1).compactLogs(LogRetention.PROGRESSING_MEMBERS);
         cluster.waitUntilConverged();
 
         assertThat(cluster.getEventCount("import started")).isZero();

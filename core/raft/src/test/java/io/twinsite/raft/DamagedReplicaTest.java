@@ -55,15 +55,18 @@ class DamagedReplicaTest {
 
     @Test
     void blocksAndDiscardsNothingIfEveryReplicaIsDamaged() {
-        cluster.commitValues(0, 5);
+        long value = cluster.commitValues(0, 5);
         cluster.waitUntilConverged();
-        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(LogRetention.NONE)));
         cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).addLatentDamage());
 
         getStateMachine(2, 0).reportDamage();
         cluster.loop.advanceTime(30_000);
 
-        assertThat(cluster.getEventCount("import started")).isZero();
+        assertThat(cluster.getEventCount("import finished")).isZero();
+        assertThat(cluster.nodes)
+                .allSatisfy(
+                        node -> assertThat(cluster.getValues(node.nodeId, 0)).contains(value));
         assertThat(cluster.nodes)
                 .allSatisfy(node -> assertThat(cluster.getStatus(node.nodeId, 0).blockedCause())
                         .isEqualTo(BlockedCause.DATA_DAMAGED));
@@ -74,7 +77,7 @@ class DamagedReplicaTest {
     void forcedRecoveryEndsBlockOfDamagedGroup() {
         cluster.commitValues(0, 5);
         cluster.waitUntilConverged();
-        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(true)));
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.compactLogs(LogRetention.NONE)));
         cluster.nodes.forEach(node -> getStateMachine(node.nodeId, 0).reportDamage());
         cluster.loop.advanceTime(5_000);
 
@@ -107,7 +110,7 @@ class DamagedReplicaTest {
         cluster.waitUntil(() -> cluster.nodes.stream()
                 .allMatch(node -> cluster.getStatus(node.nodeId, 0).leaderId() == 0));
 
-        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.raft.forceCompactLog(0, 0)));
+        cluster.nodes.forEach(node -> node.scheduleTurn(0, () -> node.raft.compactLog(0, 0, LogRetention.NONE)));
         cluster.waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.raft.getRepairCount() == 1));
         cluster.waitUntilConverged();
 
@@ -231,7 +234,7 @@ class DamagedReplicaTest {
         cluster.loop.advanceTime(1_000);
         for (int nodeId : List.of(1, 2)) {
             cluster.getNode(nodeId)
-                    .scheduleTurn(0, () -> cluster.getNode(nodeId).compactLogs(true));
+                    .scheduleTurn(0, () -> cluster.getNode(nodeId).compactLogs(LogRetention.NONE));
             getStateMachine(nodeId, 0).addLatentDamage();
         }
 

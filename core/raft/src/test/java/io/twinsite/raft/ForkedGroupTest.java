@@ -71,7 +71,7 @@ class ForkedGroupTest {
         startObsoleteGroup();
         cluster.invariants.clearHistory();
         commitAndFlush(100);
-        initialNodes.forEach(node -> node.compactLogs(true));
+        initialNodes.forEach(node -> node.compactLogs(LogRetention.NONE));
 
         addedNodes.forEach(SimulatedNode::startProcess);
 
@@ -149,7 +149,7 @@ class ForkedGroupTest {
     void salvagesMemberThatPrecedesAllTermBoundaries() {
         Disk abandonedDisk = abandonBranch();
         restartRepeatedly(100);
-        initialNodes.forEach(node -> node.compactLogs(true));
+        initialNodes.forEach(node -> node.compactLogs(LogRetention.NONE));
 
         returnAbandonedDisk(abandonedDisk);
 
@@ -173,7 +173,7 @@ class ForkedGroupTest {
         commitAndFlush(1);
         Disk laggingDisk = cluster.getNode(3).copyDisk();
         restartRepeatedly(100);
-        initialNodes.forEach(node -> node.compactLogs(true));
+        initialNodes.forEach(node -> node.compactLogs(LogRetention.NONE));
         commitAndFlush(1);
         List<Long> expectedValues = List.copyOf(cluster.getValues(1, GROUP));
 
@@ -196,7 +196,7 @@ class ForkedGroupTest {
         }
         cluster.loop.advanceTime(1_000);
         initialNodes.forEach(SimulatedNode::flushEngine);
-        initialNodes.forEach(node -> node.compactLogs(true));
+        initialNodes.forEach(node -> node.compactLogs(LogRetention.NONE));
 
         cluster.getNode(2).killProcess();
         cluster.loop.advanceTime(DOWNTIME_MILLIS);
@@ -241,7 +241,7 @@ class ForkedGroupTest {
         cluster.invariants.clearHistory();
         commitAndFlush(20);
         if (isCompacted) {
-            initialNodes.forEach(node -> node.compactLogs(true));
+            initialNodes.forEach(node -> node.compactLogs(LogRetention.NONE));
         }
         cluster.getNode(3).isOnAbandonedBranch = true;
 
@@ -367,7 +367,7 @@ class ForkedGroupTest {
         Disk abandonedDisk = abandonBranch();
         for (SimulatedNode node : initialNodes) {
             commitAndFlush(20);
-            initialNodes.forEach(member -> member.compactLogs(true));
+            initialNodes.forEach(member -> member.compactLogs(LogRetention.NONE));
             restartNodes(List.of(node), List.of(Disk.createEmpty()));
         }
         commitAndFlush(1);
@@ -455,7 +455,7 @@ class ForkedGroupTest {
         for (int count = 0; count < 40; count++) {
             restartNodes(initialNodes, copyInitialDisks());
             commitAndFlush(1);
-            initialNodes.forEach(node -> node.compactLogs(true));
+            initialNodes.forEach(node -> node.compactLogs(LogRetention.NONE));
         }
 
         returnAbandonedDisk(oldDisk);

@@ -50,6 +50,8 @@ class FrameTest {
             new AppendRejected(8, POSITION),
             new Commit(3),
             new LeaderQuery(),
+            new Message.RetentionQuery(),
+            new Message.RetentionLimit(13),
             new NotLeader(2),
             new VoteRequest(true, POSITION),
             new VoteGranted(true),

@@ -40,7 +40,7 @@ class LostDisksTest {
     void rebuildsEmptyReplicasFromSurvivorThatBuffersEntries() {
         long survivingValue = cluster.commitValues(GROUP, 1);
         cluster.waitUntilConverged();
-        nodeC.compactLogs(true);
+        nodeC.compactLogs(LogRetention.NONE);
         nodeC.stateMachines.get(GROUP).startBuffering();
         long lostValue = commitWithoutNodeC();
         wipeNodes(List.of(nodeA, nodeB));
@@ -83,7 +83,7 @@ class LostDisksTest {
     void survivesEmptyDiskAfterAnotherReplicaLostPowerWhileDiscardingItsData() {
         long acknowledgedValue = commitWithoutNodeC();
         cluster.waitUntil(() -> cluster.getValues(nodeB.nodeId, GROUP).contains(acknowledgedValue));
-        nodeB.compactLogs(true);
+        nodeB.compactLogs(LogRetention.NONE);
         cluster.loop.advanceTime(100);
         nodeB.minSyncMillis = 50;
         nodeB.maxSyncMillis = 50;

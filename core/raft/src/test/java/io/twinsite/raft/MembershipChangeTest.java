@@ -171,7 +171,7 @@ class MembershipChangeTest {
         long value = cluster.commitValues(GROUP, 10);
         cluster.waitUntilConverged();
         if (isLogCompacted) {
-            cluster.getNode(1).compactLogs(true);
+            cluster.getNode(1).compactLogs(LogRetention.NONE);
         }
         cluster.network.isolateNode(1);
         cluster.advanceMembership(GROUP, target);

@@ -69,7 +69,7 @@ class ProposalOutcomeTest {
         waitForSuccessor();
         cluster.commitValues(0, 10);
         cluster.nodes.forEach(SimulatedNode::flushEngine);
-        cluster.nodes.forEach(node -> node.compactLogs(true));
+        cluster.nodes.forEach(node -> node.compactLogs(LogRetention.NONE));
 
         healAndConverge();
 

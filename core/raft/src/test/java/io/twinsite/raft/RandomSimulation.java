@@ -17,6 +17,13 @@ import java.util.stream.IntStream;
 
 /** One seeded run: random writes, reads, operator actions and faults, followed by a check that every group recovers. */
 final class RandomSimulation {
+    /** Mostly those that cause snapshots. */
+    private static final List<LogRetention> RETENTIONS = List.of(
+            LogRetention.NONE,
+            LogRetention.PROGRESSING_MEMBERS,
+            LogRetention.PROGRESSING_MEMBERS,
+            LogRetention.ALL_MEMBERS);
+
     private static final int NODE_COUNT = 5;
     private static final int GROUP_COUNT = 3;
     private static final long FAULT_PHASE_MILLIS = 30_000;
@@ -88,7 +95,7 @@ final class RandomSimulation {
                 node -> node.pauseProcess(selectOutageMillis()),
                 node -> node.maxSyncMillis = random.nextBoolean() ? 2 : random.nextInt(200),
                 node -> node.scheduleTurn(0, node::flushEngine),
-                node -> node.scheduleTurn(0, () -> node.compactLogs(random.nextInt(4) == 0)),
+                node -> node.scheduleTurn(0, () -> node.compactLogs(RETENTIONS.get(random.nextInt(RETENTIONS.size())))),
                 node -> node.raft.onPeerDisconnected(selectNode().nodeId),
                 node -> node.raft.setLeadershipEligible(random.nextBoolean()),
                 node -> cluster.getGroupIds()

@@ -139,7 +139,7 @@ class ReplicationTest {
 
         long elapsedMillis = cluster.waitUntil(() -> {
             cluster.tryProposeValue(0);
-            leader.compactLogs(false);
+            leader.compactLogs(LogRetention.PROGRESSING_MEMBERS);
             return cluster.getStatus(1, 0).followers().stream().allMatch(FollowerStatus::isCaughtUp);
         });
 
@@ -155,7 +155,7 @@ class ReplicationTest {
         slowCluster.getNode(3).killProcess();
         slowCluster.commitValues(0, 500);
         slowCluster.waitUntilConverged();
-        slowCluster.getRunningNodes().forEach(node -> node.compactLogs(false));
+        slowCluster.getRunningNodes().forEach(node -> node.compactLogs(LogRetention.PROGRESSING_MEMBERS));
         var droppedChunks = new ArrayList<Message>();
         slowCluster.network.dropFilter =
                 message -> message instanceof Message.SnapshotChunk && droppedChunks.add(message);
@@ -215,7 +215,7 @@ class ReplicationTest {
     void survivesEmptyDiskAfterAnotherReplicaLostPowerAtStartOfImport(int unsyncedMillis) {
         cluster.commitValues(0, 10);
         cluster.waitUntilConverged();
-        follower.compactLogs(true);
+        follower.compactLogs(LogRetention.NONE);
         compactBehindStoppedFollower(List.of(0), 1_000);
         long value = cluster.getValues(1, 0).getLast();
         follower.setSyncMillis(unsyncedMillis + 50);
@@ -276,7 +276,7 @@ class ReplicationTest {
         follower.killProcess();
         groupIds.forEach(groupId -> cluster.commitValues(groupId, valueCount));
         cluster.waitUntilConverged();
-        cluster.getRunningNodes().forEach(node -> node.compactLogs(false));
+        cluster.getRunningNodes().forEach(node -> node.compactLogs(LogRetention.PROGRESSING_MEMBERS));
         follower.startProcess();
     }
 

@@ -118,7 +118,7 @@ class RestartedReplicaTest {
         nodeA.flushEngine();
         SimulatedNode.Disk oldDisk = nodeA.copyDisk();
         cluster.commitValues(GROUP, 5);
-        nodeA.compactLogs(true);
+        nodeA.compactLogs(LogRetention.NONE);
         long acknowledgedValue = cluster.commitValues(GROUP, 5);
 
         nodeA.killProcess();

@@ -160,15 +160,9 @@ final class SimulatedNode implements RaftHost {
         stateMachines.values().forEach(SimulatedStateMachine::flushState);
     }
 
-    void compactLogs(boolean isForced) {
+    void compactLogs(LogRetention retention) {
         flushEngine();
-        disk.engine().forEach((groupId, values) -> {
-            if (isForced) {
-                raft.forceCompactLog(groupId, values.size());
-            } else {
-                raft.compactLog(groupId, values.size());
-            }
-        });
+        disk.engine().forEach((groupId, values) -> raft.compactLog(groupId, values.size(), retention));
     }
 
     /** Delivers {@code input} to the current process. Inputs of the same millisecond share one flush. */

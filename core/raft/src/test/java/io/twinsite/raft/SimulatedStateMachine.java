@@ -191,6 +191,9 @@ final class SimulatedStateMachine implements StateMachine {
                 while (!remainingValues.isEmpty() && writer.getSize() < targetBytes) {
                     writer.writeLong(remainingValues.removeFirst());
                 }
+                if (writer.getSize() == 0) {
+                    cluster.countEvent("state read in full");
+                }
                 return writer.getSize() == 0 ? null : writer.toByteArray();
             }
 

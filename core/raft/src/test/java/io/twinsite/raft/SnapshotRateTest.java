@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.raft.GroupStatus.FollowerStatus;
 import io.twinsite.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A follower needs a snapshot whose transfer is slow, compared with the leader's log retention or with 60 s. */
 class SnapshotRateTest {
@@ -23,33 +25,34 @@ class SnapshotRateTest {
     private final SimulatedNode leader = cluster.getNode(1);
     private final SimulatedNode follower = cluster.getNode(3);
 
-    @Test
-    void catchesUpIfLogRetentionIsShorterThanRateLimitedTransfer() {
+    @ParameterizedTest
+    @EnumSource(names = {"ALL_MEMBERS", "PROGRESSING_MEMBERS"})
+    void needsOneSnapshotIfCompactionIsDueThroughoutTransfer(LogRetention retention) {
         compactBehindIsolatedFollower();
 
-        writeUntilCaughtUp(TRANSFER_MILLIS / 2);
+        writeUntilCaughtUp(TRANSFER_MILLIS / 40, retention);
 
-        assertThat(cluster.getEventCount("import finished")).isEqualTo(2);
+        assertThat(cluster.getEventCount("import started")).isEqualTo(1);
         cluster.waitUntilConverged();
     }
 
+    /** The two leaders offer twice as many snapshots as the follower imports at once, so offers time out. */
     @Test
-    void restoresRateLimitAfterCatchUp() {
-        compactBehindIsolatedFollower();
-        writeUntilCaughtUp(TRANSFER_MILLIS / 2);
-        compactBehindIsolatedFollower();
+    void readsEachStateOnceIfOffersWaitForImportSlots() {
+        int groupCount = 6;
+        var manyGroups =
+                SimulatedCluster.startConverged(3, new RaftSettings(groupCount, 500, 20_000, 50_000, 256, 2, 1_000));
+        manyGroups.getNode(3).killProcess();
+        manyGroups.loop.advanceTime(1_000);
+        manyGroups.getGroupIds().forEach(groupId -> manyGroups.commitValues(groupId, 1_500));
+        manyGroups.getRunningNodes().forEach(node -> node.compactLogs(LogRetention.NONE));
 
-        long elapsedMillis = cluster.waitUntil(() -> cluster.getEventCount("import finished") == 3);
+        manyGroups.getNode(3).startProcess();
+        manyGroups.loop.advanceTime(TIMEOUT_MILLIS);
+        manyGroups.waitUntilConverged();
 
-        assertThat(elapsedMillis).isGreaterThan(2 * TRANSFER_MILLIS);
-    }
-
-    @Test
-    @ExpectedFailure(messagePattern = "(?s).*milliseconds until the follower has caught up.*")
-    void catchesUpIfLogRetentionIsShorterThanFastestTransfer() {
-        compactBehindIsolatedFollower();
-
-        writeUntilCaughtUp(TRANSFER_MILLIS / 40);
+        assertThat(manyGroups.getEventCount("import finished")).isEqualTo(groupCount);
+        assertThat(manyGroups.getEventCount("state read in full")).isEqualTo(groupCount);
     }
 
     @Test
@@ -65,20 +68,20 @@ class SnapshotRateTest {
         cluster.network.isolateNode(follower.nodeId);
         cluster.loop.advanceTime(5_000);
         cluster.commitValues(GROUP, VALUE_COUNT);
-        leader.compactLogs(true);
+        leader.compactLogs(LogRetention.NONE);
         cluster.network.healLinks();
     }
 
-    /** Forces a compaction of the leader's log every {@code retentionMillis}, as a full write-ahead log does. */
-    private void writeUntilCaughtUp(long retentionMillis) {
+    /** Requests a compaction of the leader's whole log every {@code intervalMillis}. */
+    private void writeUntilCaughtUp(long intervalMillis, LogRetention retention) {
         for (long elapsedMillis = 0; !areFollowersCaughtUp(); elapsedMillis += WRITE_INTERVAL_MILLIS) {
             assertThat(elapsedMillis)
                     .as("milliseconds until the follower has caught up")
                     .isLessThan(TIMEOUT_MILLIS);
             cluster.tryProposeValue(GROUP);
             cluster.loop.advanceTime(WRITE_INTERVAL_MILLIS);
-            if (elapsedMillis % retentionMillis == 0) {
-                leader.compactLogs(true);
+            if (elapsedMillis % intervalMillis == 0) {
+                leader.compactLogs(retention);
             }
         }
     }

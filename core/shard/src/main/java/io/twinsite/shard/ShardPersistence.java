@@ -1,6 +1,7 @@
 package io.twinsite.shard;
 
 import io.twinsite.raft.GroupStatus;
+import io.twinsite.raft.LogRetention;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
@@ -58,13 +59,13 @@ final class ShardPersistence {
             storage.requestFlush();
         }
         if (wal.getDiskBytes() > maxWalBytes) {
-            raft.forceCompactLog(partition, index);
+            raft.compactLog(partition, index, LogRetention.NONE);
             // The entries of a blocked partition may be their only copy.
             if (!hasLeader(partition) && log.getFirstIndex(partition) <= requestedIndex) {
                 log.relocateEntries(partition);
             }
         } else {
-            raft.compactLog(partition, index);
+            raft.compactLog(partition, index, LogRetention.ALL_MEMBERS);
         }
     }
 }

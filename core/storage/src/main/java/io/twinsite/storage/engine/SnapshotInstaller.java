@@ -27,7 +27,10 @@ final class SnapshotInstaller {
     private final SnapshotFiles files;
     private final List<Install> installs = new ArrayList<>();
 
-    /** The partitions whose last staged snapshot has not been installed. */
+    /**
+     * The partitions whose last complete snapshot could not be installed. Only these may discard their state before an
+     * import: it may hold the last intact copy of a record, unless a leader has just exported its own to the end.
+     */
     private final BitSet uninstalledPartitions = new BitSet();
 
     SnapshotInstaller(SnapshotFiles files) {
@@ -40,7 +43,6 @@ final class SnapshotInstaller {
             uninstalledPartitions.clear(partition);
             return null;
         }
-        uninstalledPartitions.set(partition);
         SnapshotFile file = files.createFile(partition);
         return new StagedSnapshot() {
             @Override

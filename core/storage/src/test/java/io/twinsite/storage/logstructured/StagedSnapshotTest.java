@@ -86,6 +86,15 @@ class StagedSnapshotTest {
     }
 
     @Test
+    void keepsStagingOnFullDiskUntilSnapshotWasComplete() {
+        engine.getEngine().setFreeSpace(new FreeSpace(NEW_INDEX * BODY_BYTES, true));
+
+        stageSnapshot().discardChunks();
+
+        assertThat(engine.getEngine().getShard(0).stageSnapshot(0)).isNotNull();
+    }
+
+    @Test
     void installsNoPartOfDamagedFile() throws IOException {
         stageSnapshot().startInstall(recorder);
         while (!disks.segmentDisk().listFiles().contains(FILE_NAME) && recorder.outcomes.isEmpty()) {
