@@ -36,6 +36,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     private final IndexSlice[] slices = new IndexSlice[IndexSlice.COUNT];
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<IndexSlice> discardedSlices = new ArrayList<>();
+    private final Object releaseLock = new Object();
 
     /** The result of the latest lookup under the monitor. */
     private final IndexChange current = new IndexChange();
@@ -212,9 +213,16 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     public synchronized void freezeChanges(List<FrozenChanges> flush) {
         journal.freezeChanges(flush);
         if (!discardedSlices.isEmpty()) {
-            List<IndexSlice> discarded = List.copyOf(discardedSlices);
-            discardedSlices.clear();
-            flush.add(new FrozenChanges(_ -> releaseSlices(discarded), () -> {}));
+            flush.add(new FrozenChanges(_ -> releaseDiscardedRecords(), () -> {}));
+        }
+    }
+
+    /** Returns once the segments no longer count the records that {@link #clear} has discarded as live. */
+    public void releaseDiscardedRecords() {
+        synchronized (releaseLock) {
+            List<IndexSlice> discarded = takeDiscardedSlices();
+            forEachLocation(discarded, recordReleaser);
+            discarded.forEach(IndexSlice::clear);
         }
     }
 
@@ -224,7 +232,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
             for (Snapshot snapshot : snapshots) {
                 snapshot.preserveSlice(sliceIndex);
             }
-            // Releasing the records takes linear time, so the flush thread does it.
+            // Releasing the records takes linear time, so a background thread does it.
             discardedSlices.add(slices[sliceIndex]);
             slices[sliceIndex] = new IndexSlice();
         }
@@ -266,9 +274,10 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         }
     }
 
-    private void releaseSlices(List<IndexSlice> discarded) {
-        forEachLocation(discarded, segments::releaseRecord);
-        discarded.forEach(IndexSlice::clear);
+    private synchronized List<IndexSlice> takeDiscardedSlices() {
+        List<IndexSlice> discarded = List.copyOf(discardedSlices);
+        discardedSlices.clear();
+        return discarded;
     }
 
     private synchronized List<IndexEntry> collectEntries(

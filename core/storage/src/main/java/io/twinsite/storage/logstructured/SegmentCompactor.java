@@ -59,8 +59,19 @@ final class SegmentCompactor implements AutoCloseable {
             return false;
         }
         // A record that remains is damaged, or was not where its index entry says.
-        sources.stream().filter(source -> source.getLiveBytes() > 0).forEach(Segment::markDamaged);
+        sources.forEach(source -> verifyLiveBytes(source, 0));
         return true;
+    }
+
+    /** Marks {@code segment} as damaged if the indexes refer to more than the {@code foundBytes} of a finished scan. */
+    void verifyLiveBytes(Segment segment, long foundBytes) {
+        if (segment.getLiveBytes() > foundBytes) {
+            // No scan finds the records of a partition that was cleared since the last flush.
+            indexes.forEach(PartitionIndex::releaseDiscardedRecords);
+        }
+        if (segment.getLiveBytes() > foundBytes) {
+            segment.markDamaged();
+        }
     }
 
     /**

@@ -162,9 +162,7 @@ final class SegmentScrubber {
         MemorySegment buffer = NativeMemory.allocateMemory(Math.max(1, segment.getFileBytes()));
         try {
             // Live bytes only fall, so a smaller sum shows an index entry whose record is not in the file.
-            if (sumIntactLiveBytes(segment, buffer) < segment.getLiveBytes()) {
-                segment.markDamaged();
-            }
+            compactor.verifyLiveBytes(segment, sumIntactLiveBytes(segment, buffer));
         } catch (CorruptionException _) {
             segment.markDamaged();
         } finally {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.index.IndexUpdateQueue;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.FrozenChanges;
@@ -15,6 +16,7 @@ import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentTable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentCompactorTest {
     private static final int KEY_COUNT = 1000;
@@ -93,6 +96,38 @@ class SegmentCompactorTest {
             sources.forEach(source -> segments.retireSegment(source, 0));
             assertThat(readDocuments(segments, firstIndex)).containsExactlyInAnyOrderElementsOf(expected);
             assertThat(readDocuments(segments, secondIndex)).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    /** The install of a snapshot clears its partition. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsNoDamageInSegmentOfPartitionThatWasClearedSinceLastFlush(boolean isScrubbed, @TempDir Path directory) {
+        try (var segments = new SegmentTable(directory);
+                var clearedIndex = new PartitionIndex(0, segments);
+                var otherIndex = new PartitionIndex(1, segments);
+                var compactor = new SegmentCompactor(segments, List.of(clearedIndex, otherIndex));
+                var appender = new SegmentAppender(segments, 16 << 10)) {
+            var indexes = List.of(clearedIndex, otherIndex);
+            var queue = new IndexUpdateQueue(indexes);
+            for (int number = 0; number < KEY_COUNT; number++) {
+                appendRecord(appender, queue, number % 2, createDocument(Key.of("pallet-" + number), 1, 100), true);
+            }
+            flushRecords(appender, queue);
+            Segment segment = segments.listSegments().getFirst();
+            var tracker = new ScrubTracker(segments.getClock());
+            var scrubber =
+                    new SegmentScrubber(segments, indexes, compactor, new ReclamationEpochs(1), tracker, Duration.ZERO);
+            clearedIndex.clear();
+
+            if (isScrubbed) {
+                scrubber.scrubIfDue(List.of(segment), segments.getClock().getNanos());
+                assertThat(scrubber.getProgress().completedPassCount()).isOne();
+            } else {
+                compactor.compactSegments(List.of(segment), 1);
+            }
+
+            assertThat(segment.isDamaged()).isFalse();
         }
     }
 
