@@ -10,12 +10,16 @@ import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.shard.ShardSettings;
 import io.twinsite.shard.placement.InitialPlacement;
+import io.twinsite.shard.space.RetentionPolicy;
 import java.util.List;
 import java.util.TreeMap;
 
 /** Translates the configuration file into the settings of the I/O-free cores. */
 final class ShardSettingsFactory {
     private static final int WAL_GROWTH_FACTOR_DURING_CATCH_UP = 2;
+
+    /** The index of the retained entries then takes between a sixteenth and an eighth of the heap. */
+    private static final int HEAP_BYTES_PER_LOG_ENTRY = 128;
 
     private ShardSettingsFactory() {}
 
@@ -25,7 +29,9 @@ final class ShardSettingsFactory {
                 ClusterMembers.toNodeId(config.name()),
                 config.partitionCount(),
                 config.shardCount(),
-                tuning.walSize().bytes() * WAL_GROWTH_FACTOR_DURING_CATCH_UP,
+                new RetentionPolicy(
+                        tuning.walSize().bytes() * WAL_GROWTH_FACTOR_DURING_CATCH_UP,
+                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LOG_ENTRY / config.shardCount()),
                 RaftSettings.createDefault(config.partitionCount())
                         .withElectionTimeoutMillis(
                                 Math.toIntExact(tuning.electionTimeout().toMillis())),

@@ -3,6 +3,7 @@ package io.twinsite.shard;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LogRetention;
 import io.twinsite.raft.MultiRaft;
+import io.twinsite.shard.space.RetentionPolicy;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.wal.ShardLog;
@@ -16,15 +17,16 @@ final class ShardPersistence {
     private final ShardLog log;
     private final ShardStorage storage;
     private final MultiRaft raft;
-    private final long maxWalBytes;
+    private final RetentionPolicy retentionPolicy;
     private long reportedBatchNumber;
+    private LogRetention retention = LogRetention.ALL_MEMBERS;
 
-    ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, long maxWalBytes) {
+    ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, RetentionPolicy retentionPolicy) {
         this.wal = environment.wal();
         this.log = wal.getShard(shardIndex);
         this.storage = environment.engine().getShard(shardIndex);
         this.raft = raft;
-        this.maxWalBytes = maxWalBytes;
+        this.retentionPolicy = retentionPolicy;
     }
 
     long getPendingWalBytes() {
@@ -40,16 +42,11 @@ final class ShardPersistence {
         }
     }
 
-    // Logs are compacted only when their space is needed, so that a restarted node rarely needs a snapshot.
     void tick(long nowNanos) {
         storage.tick(nowNanos, _ -> {});
         reportDurableBatches();
+        retention = retentionPolicy.selectRetention(wal, log);
         log.reclaimSpace(this::compactLog);
-    }
-
-    private boolean hasLeader(int partition) {
-        GroupStatus status = raft.getStatus(partition);
-        return status != null && status.leaderId() != 0;
     }
 
     private void compactLog(int partition, long requestedIndex) {
@@ -58,14 +55,21 @@ final class ShardPersistence {
         if (index < Math.min(requestedIndex, partitionStorage.getAppliedIndex())) {
             storage.requestFlush();
         }
-        if (wal.getDiskBytes() > maxWalBytes) {
-            raft.compactLog(partition, index, LogRetention.NONE);
-            // The entries of a blocked partition may be their only copy.
-            if (!hasLeader(partition) && log.getFirstIndex(partition) <= requestedIndex) {
-                log.relocateEntries(partition);
-            }
-        } else {
-            raft.compactLog(partition, index, LogRetention.ALL_MEMBERS);
+        raft.compactLog(partition, index, retention);
+        if (log.getFirstIndex(partition) <= requestedIndex && wal.getDiskBytes() > retentionPolicy.unconditionalBytes()) {
+            relocateIfBlocked(partition, index);
+        }
+    }
+
+    /** The unapplied entries of a partition without a leader may be their only copy, so they move instead. */
+    private void relocateIfBlocked(int partition, long durableIndex) {
+        GroupStatus status = raft.getStatus(partition);
+        boolean hasLeader = status != null && status.leaderId() != 0;
+        // No member's return ends a block by damage, so that is no reason to retain the other partitions' entries.
+        boolean isDamaged = status != null && status.damage() != null;
+        if (!hasLeader && (isDamaged || retention != LogRetention.ALL_MEMBERS)) {
+            raft.compactLog(partition, durableIndex, LogRetention.NONE);
+            log.relocateEntries(partition);
         }
     }
 }

@@ -4,17 +4,18 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.space.RetentionPolicy;
 
 /**
  * The settings that all shards of one node share.
  *
- * @param maxWalBytes the size of the write-ahead log above which it is compacted even past a follower that is catching up
+ * @param retention how much of the write-ahead log each shard keeps for replicas that are behind
  */
 public record ShardSettings(
         NodeId self,
         int partitionCount,
         int shardCount,
-        long maxWalBytes,
+        RetentionPolicy retention,
         RaftSettings raft,
         StoreSettings store,
         ReplicatorSettings replicator) {}

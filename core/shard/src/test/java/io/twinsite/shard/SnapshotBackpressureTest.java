@@ -19,6 +19,7 @@ import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;
+import io.twinsite.shard.space.RetentionPolicy;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEngine;
@@ -101,7 +102,7 @@ class SnapshotBackpressureTest implements NodeClock {
                         self,
                         1,
                         1,
-                        1L << 30,
+                        new RetentionPolicy(1L << 30, Long.MAX_VALUE),
                         RaftSettings.createDefault(1),
                         StoreSettings.DEFAULTS,
                         ReplicatorSettings.DEFAULTS),

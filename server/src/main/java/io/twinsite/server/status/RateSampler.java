@@ -42,7 +42,7 @@ final class RateSampler {
     private void sampleTotals(NodeServices services) {
         DiskMonitor disk = services.storage().getDiskMonitor();
         diskForecast.recordSample(
-                System.nanoTime(), disk.getFreeBytes() - disk.getReserve().reserveBytes());
+                System.nanoTime(), disk.getAvailableBytes() - disk.getReserve().reserveBytes());
         recordSample(Blocking.awaitResult(services.shards().callAllShards(RateSampler::readTotals)));
     }
 

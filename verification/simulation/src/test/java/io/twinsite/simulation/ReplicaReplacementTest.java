@@ -129,6 +129,7 @@ class ReplicaReplacementTest {
         cluster.getScheduler().runFor(Duration.ofSeconds(1));
         staleNode.cutPower();
         putDocuments(1_000, true);
+        LogCompaction.compactLog(scenario, group);
         staleNode.startProcess();
         return cluster.findLeader(group).orElseThrow().listDocuments();
     }

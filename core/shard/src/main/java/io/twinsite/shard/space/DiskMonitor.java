@@ -3,6 +3,7 @@ package io.twinsite.shard.space;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.Volume;
+import io.twinsite.storage.wal.RetentionSpace;
 import io.twinsite.storage.wal.WriteAheadLog;
 import java.time.Duration;
 
@@ -16,6 +17,9 @@ public final class DiskMonitor {
     /** A change of the free space by this fraction of the reserve causes an earlier measurement. */
     private static final int MEASUREMENT_RESERVE_DIVISOR = 16;
 
+    /** How long the space that the log is freeing counts as free, so that retention causes no refusal. */
+    private static final int MAX_RECLAMATION_POLL_COUNT = 30;
+
     private final Volume volume;
     private final DiskReserve reserve;
     private volatile SpaceLevel level = SpaceLevel.AVAILABLE;
@@ -24,7 +28,9 @@ public final class DiskMonitor {
     private volatile long engineBytes;
     private volatile long capacityBytes;
     private volatile long headroomBytes;
+    private volatile long reclaimableBytes;
     private long measuredFreeBytes;
+    private int reclamationPollCount;
 
     /** Releases the preallocated space if the start may need it. Create the monitor before opening the log and the engine. */
     public DiskMonitor(Volume volume, DiskReserve reserve) {
@@ -54,6 +60,11 @@ public final class DiskMonitor {
         return volume.getUsableBytes() + volume.getPreallocatedBytes();
     }
 
+    /** Returns the free space plus what the log gives up when the space is needed. Thread-safe. */
+    public long getAvailableBytes() {
+        return addReclaimableBytes(getFreeBytes());
+    }
+
     /** Returns the size of the engine at a recent poll. */
     public long getEngineBytes() {
         return engineBytes;
@@ -61,7 +72,8 @@ public final class DiskMonitor {
 
     /** Thread-safe. */
     public DiskUsage getUsage() {
-        return new DiskUsage(applyInjectedFault(getFreeBytes()), reserve.reserveBytes(), engineBytes, capacityBytes);
+        return new DiskUsage(
+                applyInjectedFault(getAvailableBytes()), reserve.reserveBytes(), engineBytes, capacityBytes);
     }
 
     /** Returns, as of the last poll, the space above {@link SpaceLevel#EXHAUSTED} that the flushes will leave. Thread-safe. */
@@ -73,20 +85,38 @@ public final class DiskMonitor {
     public SpaceLevel pollLevel(WriteAheadLog wal, StorageEngine engine) {
         // Read before the free space, so that a flush that ends in between counts twice rather than not at all.
         long unflushedBytes = engine.getUnflushedBytes();
+        reclaimableBytes = wal.getReclaimableBytes();
         long allocatedBytes = volume.getPreallocatedBytes();
         long freeBytes = volume.getUsableBytes() + allocatedBytes;
         long targetBytes = reserve.computeAllocationBytes(freeBytes, allocatedBytes);
         if (targetBytes != allocatedBytes) {
             volume.resizePreallocation(targetBytes);
         }
-        SpaceLevel newLevel = reserve.selectLevel(applyInjectedFault(freeBytes), unflushedBytes, level);
+        SpaceLevel newLevel = selectLevel(freeBytes, unflushedBytes);
         level = newLevel;
         headroomBytes = Math.max(0, freeBytes - unflushedBytes - reserve.getThresholdBytes(SpaceLevel.EXHAUSTED));
         wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
         engine.setFreeSpace(
                 new FreeSpace(Math.max(0, freeBytes - targetBytes - unflushedBytes), newLevel != SpaceLevel.AVAILABLE));
         measureFilesIfDue(wal, engine, applyInjectedFault(freeBytes));
+        wal.setRetentionSpace(new RetentionSpace(
+                applyInjectedFault(freeBytes) - unflushedBytes - reserve.getRetentionThresholdBytes(), engineBytes));
         return newLevel;
+    }
+
+    /** The log yields well before the reserve, unless another program takes the space at once. */
+    private SpaceLevel selectLevel(long freeBytes, long unflushedBytes) {
+        SpaceLevel measured = reserve.selectLevel(applyInjectedFault(freeBytes), unflushedBytes, level);
+        reclamationPollCount =
+                measured == SpaceLevel.AVAILABLE ? 0 : Math.min(reclamationPollCount, MAX_RECLAMATION_POLL_COUNT) + 1;
+        return measured == SpaceLevel.EXHAUSTED || reclamationPollCount > MAX_RECLAMATION_POLL_COUNT
+                ? measured
+                : reserve.selectLevel(applyInjectedFault(addReclaimableBytes(freeBytes)), unflushedBytes, level);
+    }
+
+    // The sum overflows on a volume that reports unlimited space.
+    private long addReclaimableBytes(long freeBytes) {
+        return Math.max(freeBytes, freeBytes + reclaimableBytes);
     }
 
     private void measureFilesIfDue(WriteAheadLog wal, StorageEngine engine, long freeBytes) {

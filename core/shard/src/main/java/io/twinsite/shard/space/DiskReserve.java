@@ -66,6 +66,11 @@ public record DiskReserve(long reserveBytes, long preallocatedBytes) {
         return preallocatedBytes / 8;
     }
 
+    /** Returns the free space below which the log retains nothing for absent replicas. */
+    long getRetentionThresholdBytes() {
+        return reserveBytes + reserveBytes / 2;
+    }
+
     long getThresholdBytes(SpaceLevel level) {
         return switch (level) {
             case AVAILABLE -> 0;

@@ -1,7 +1,9 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.model.ByteReader;
 import io.twinsite.storage.disk.Disk;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,24 +11,41 @@ import org.jspecify.annotations.Nullable;
 final class CommitScanner {
     private static final int SECTORS_PER_READ = 512;
 
-    private CommitScanner() {}
+    private final WalSegment segment;
+    private final int fileEnd;
 
-    /** Returns the commit at the segment's end and moves the end past it, or returns null if it is incomplete. */
-    static byte @Nullable [] readNextCommit(WalSegment segment) throws IOException {
+    /** The result of the latest read, which usually covers many commits. */
+    private List<Sector> sectors = List.of();
+
+    private byte[] payload = {};
+
+    CommitScanner(WalSegment segment) throws IOException {
+        this.segment = segment;
+        this.fileEnd = (int) Math.ceilDiv(segment.getFile().getSizeBytes(), Disk.SECTOR_BYTES);
+    }
+
+    /**
+     * Returns the commit at the segment's end and moves the end past it, or returns null if it is incomplete. The result
+     * is valid until the next call.
+     */
+    @Nullable
+    ByteReader readNextCommit() throws IOException {
         int commitStart = segment.getEndSector();
-        List<Sector> sectors = segment.readSectors(commitStart, Sector.SECTORS_PER_BLOCK);
-        if (!sectors.getFirst().belongsToSegment(segment.getNumber())) {
-            return null;
-        }
-        int commitBytes = sectors.getFirst().getCommitBytes();
-        int sectorCount = Sector.countSectors(commitBytes);
-        for (Sector sector : sectorCount == sectors.size() ? sectors : segment.readSectors(commitStart, sectorCount)) {
+        int commitBytes = 0;
+        for (int count = 0; count == 0 || count < Sector.countSectors(commitBytes); count++) {
+            Sector sector = readSector(commitStart + count);
             if (!sector.belongsToSegment(segment.getNumber())) {
                 return null;
             }
+            commitBytes = count == 0 ? sector.getCommitBytes() : commitBytes;
+            int offset = count * Sector.PAYLOAD_BYTES;
+            if (offset == payload.length) {
+                payload = Arrays.copyOf(payload, Math.max(Sector.PAYLOAD_BYTES, 2 * offset));
+            }
+            sector.copyPayload(0, payload, offset, Sector.PAYLOAD_BYTES);
         }
-        segment.markRecoveredThrough(commitStart + sectorCount);
-        return segment.readPayload(commitStart * Sector.PAYLOAD_BYTES, commitBytes);
+        segment.addRecoveredCommit(commitBytes);
+        return new ByteReader(payload, 0, commitBytes);
     }
 
     /**
@@ -35,27 +54,36 @@ final class CommitScanner {
      * <p>A commit is written only after its predecessor was synced. So a sector of a later commit proves that the
      * incomplete one was acknowledged, and an invalid sector within it cannot come from a torn write.
      */
-    static boolean skipDamagedCommit(WalSegment segment) throws IOException {
+    boolean skipDamagedCommit() throws IOException {
         int tailStart = segment.getEndSector();
         int tailEnd = tailStart + Sector.SECTORS_PER_BLOCK;
         int firstDamagedSector = Integer.MAX_VALUE;
-        int fileEnd = (int) Math.ceilDiv(segment.getFile().getSizeBytes(), Disk.SECTOR_BYTES);
-        for (int firstSector = tailStart; firstSector < fileEnd; firstSector += SECTORS_PER_READ) {
-            for (Sector sector : segment.readSectors(firstSector, Math.min(SECTORS_PER_READ, fileEnd - firstSector))) {
-                if (sector.belongsToSegment(segment.getNumber())) {
-                    if (sector.getCommitStart() > tailStart) {
-                        segment.markRecoveredThrough(sector.getCommitStart());
-                        return true;
-                    }
-                    tailEnd = sector.getCommitStart() + Sector.countSectors(sector.getCommitBytes());
-                } else if (sector.index() < firstDamagedSector && sector.isDamaged()) {
-                    firstDamagedSector = sector.index();
+        for (int index = tailStart; index < fileEnd; index++) {
+            Sector sector = readSector(index);
+            if (sector.belongsToSegment(segment.getNumber())) {
+                if (sector.getCommitStart() > tailStart) {
+                    segment.markRecoveredThrough(sector.getCommitStart());
+                    return true;
                 }
+                tailEnd = sector.getCommitStart() + Sector.countSectors(sector.getCommitBytes());
+            } else if (index < firstDamagedSector && sector.isDamaged()) {
+                firstDamagedSector = index;
             }
         }
         if (firstDamagedSector < tailEnd) {
             segment.markRecoveredThrough(tailEnd);
         }
         return firstDamagedSector < tailEnd;
+    }
+
+    private Sector readSector(int index) throws IOException {
+        if (sectors.isEmpty()
+                || index < sectors.getFirst().index()
+                || index > sectors.getLast().index()) {
+            // Recovery reads all headers before any other commit.
+            int maxCount = index == 0 ? Sector.SECTORS_PER_BLOCK : SECTORS_PER_READ;
+            sectors = segment.readSectors(index, Math.clamp(fileEnd - index, 1, maxCount));
+        }
+        return sectors.get(index - sectors.getFirst().index());
     }
 }

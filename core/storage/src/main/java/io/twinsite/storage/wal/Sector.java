@@ -71,6 +71,10 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         return buffer.getInt(offset + COMMIT_BYTES_OFFSET);
     }
 
+    void copyPayload(int payloadOffset, byte[] target, int targetOffset, int length) {
+        buffer.get(offset + HEADER_BYTES + payloadOffset, target, targetOffset, length);
+    }
+
     private boolean isUnwritten() {
         return BitSet.valueOf(buffer.slice(offset, Disk.SECTOR_BYTES)).cardinality() <= 1;
     }

@@ -13,8 +13,7 @@ import io.twinsite.storage.StorageException;
 record SegmentHeader(int firstSegmentNumber, int previousEndSector) {
     private static final int FORMAT_VERSION = 1;
 
-    static SegmentHeader decodeHeader(byte[] commit) {
-        var reader = new ByteReader(commit);
+    static SegmentHeader decodeHeader(ByteReader reader) {
         int version = reader.readInt();
         if (version != FORMAT_VERSION) {
             throw new StorageException("unknown write-ahead log format: version=%d, supportedVersion=%d"

@@ -52,9 +52,14 @@ final class SegmentPrefetch {
         if (isEvictable && task.isDone()) {
             isEvictable = false;
             evictionCount++;
-            startSector = 0;
-            endSector = 0;
-            task = file.evictPages();
+            evictAllPages();
         }
+    }
+
+    /** Frees the pages of a segment that is not loading, whatever has loaded them. */
+    synchronized void evictAllPages() {
+        startSector = 0;
+        endSector = 0;
+        task = file.evictPages();
     }
 }

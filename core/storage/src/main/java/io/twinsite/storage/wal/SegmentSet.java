@@ -7,10 +7,10 @@ import io.twinsite.storage.disk.DiskFull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentSet implements Closeable {
     static final int INITIAL_SEGMENT_NUMBER = 1;
 
-    private static final int MAX_SPARE_FILE_COUNT = 4;
+    static final int MAX_SPARE_FILE_COUNT = 4;
 
     /** A commit may wait for one such write, so it is short. */
     private static final int ZERO_STEP_BYTES = 256 << 10;
@@ -38,7 +38,12 @@ final class SegmentSet implements Closeable {
     private final Executor preparationExecutor;
     private final ByteBuffer zeros;
     private final ConcurrentSkipListMap<Integer, WalSegment> segments = new ConcurrentSkipListMap<>();
+
+    /** The obsolete files. Only the holder of this object's monitor changes it. */
+    private final ConcurrentLinkedDeque<Integer> spareNumbers = new ConcurrentLinkedDeque<>();
+
     private CompletableFuture<Void> preparation = CompletableFuture.allOf();
+    private volatile CompletableFuture<Void> deletion = CompletableFuture.allOf();
 
     SegmentSet(Disk disk, int segmentBytes, Executor preparationExecutor) {
         this.disk = disk;
@@ -61,6 +66,23 @@ final class SegmentSet implements Closeable {
     /** Thread-safe. */
     int getSegmentCount() {
         return segments.size();
+    }
+
+    /** Returns the size of the open segments' commits without their padding. Thread-safe. */
+    long getPayloadBytes() {
+        return segments.values().stream().mapToLong(WalSegment::getPayloadBytes).sum();
+    }
+
+    /** Returns the number of obsolete files that will be deleted instead of recycled. Thread-safe. */
+    int countSurplusFiles() {
+        return Math.max(0, spareNumbers.size() - MAX_SPARE_FILE_COUNT);
+    }
+
+    /** Starts to delete one surplus file, unless a deletion is running. One thread may call it. */
+    void deleteSurplusFile() {
+        if (deletion.isDone() && countSurplusFiles() > 0) {
+            deletion = CompletableFuture.runAsync(this::deleteOldestSpareFile, preparationExecutor);
+        }
     }
 
     /** Frees the prefetched pages of a segment, if it is open. Thread-safe. */
@@ -92,8 +114,8 @@ final class SegmentSet implements Closeable {
     }
 
     void closeSegment(int number) throws IOException {
-        getSegment(number).close();
-        segments.remove(number);
+        // The scrubber would otherwise take its failed read of a closed segment for damage.
+        Objects.requireNonNull(segments.remove(number)).close();
     }
 
     /** Starts the first segment of this process. No sector is ever written twice under one segment number. */
@@ -121,6 +143,7 @@ final class SegmentSet implements Closeable {
         }
     }
 
+    /** Thread-safe. */
     int getFirstNumber() {
         return segments.firstKey();
     }
@@ -147,6 +170,7 @@ final class SegmentSet implements Closeable {
     @Override
     public void close() throws IOException {
         waitForPreparation();
+        deletion.join();
         while (!segments.isEmpty()) {
             closeSegment(segments.firstKey());
         }
@@ -182,22 +206,31 @@ final class SegmentSet implements Closeable {
         preparation.exceptionally(_ -> null).join();
     }
 
-    private void prepareFile(int number, int firstRequiredNumber) {
+    private synchronized void deleteOldestSpareFile() {
+        if (countSurplusFiles() > 0) {
+            String fileName = WalSegment.getFileName(spareNumbers.remove());
+            try {
+                disk.deleteFile(fileName);
+            } catch (IOException exception) {
+                // The next preparation lists the file again.
+                LOGGER.warn("cannot delete an obsolete write-ahead log segment: file={}", fileName, exception);
+            }
+        }
+    }
+
+    private synchronized void prepareFile(int number, int firstRequiredNumber) {
         String fileName = WalSegment.getFileName(number);
         try {
             List<Integer> existingNumbers = WalSegment.listNumbers(disk);
             boolean fileExists = existingNumbers.contains(number);
-            var obsoleteNumbers = new ArrayDeque<Integer>();
+            spareNumbers.clear();
             for (int existingNumber : existingNumbers) {
                 if (existingNumber < firstRequiredNumber && !deleteIfTruncated(existingNumber)) {
-                    obsoleteNumbers.add(existingNumber);
+                    spareNumbers.add(existingNumber);
                 }
             }
-            if (!fileExists && !obsoleteNumbers.isEmpty()) {
-                disk.renameFile(WalSegment.getFileName(obsoleteNumbers.remove()), fileName);
-            }
-            while (obsoleteNumbers.size() > MAX_SPARE_FILE_COUNT) {
-                disk.deleteFile(WalSegment.getFileName(obsoleteNumbers.remove()));
+            if (!fileExists && !spareNumbers.isEmpty()) {
+                disk.renameFile(WalSegment.getFileName(spareNumbers.remove()), fileName);
             }
             extendFile(fileName);
             disk.syncDirectory();

@@ -203,6 +203,15 @@ public final class ShardLog {
         return pendingBytes + openBatch.getSizeBytes();
     }
 
+    /** Returns the number of entries of all groups. Each takes 8 bytes of heap, or 16 in an index that has just grown. */
+    public long countEntries() {
+        long entryCount = 0;
+        for (GroupIndex group : groups) {
+            entryCount += group == null ? 0 : group.getLastIndex() - group.getBaseIndex();
+        }
+        return entryCount;
+    }
+
     /**
      * Releases the segments beyond the retained count, and may submit a batch to do so. Call it every tick: it costs
      * O(1) unless a segment is due, and then visits a few groups per call. It reports a group in every pass over the
@@ -210,6 +219,9 @@ public final class ShardLog {
      */
     public void reclaimSpace(CompactionHandler handler) {
         continueRelocation();
+        if (shardIndex == 0) {
+            log.deleteSurplusFileIfDue();
+        }
         if (pendingBatches.isEmpty() && log.isRetirementDue()) {
             submitBatch();
         }

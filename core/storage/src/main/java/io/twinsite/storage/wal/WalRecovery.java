@@ -23,12 +23,16 @@ final class WalRecovery implements WalBatch.RecordVisitor {
         this.segments = segments;
     }
 
-    /** Opens the retained files among {@code fileNumbers} in {@code segments}, and returns the indexes by group ID. */
-    static SortedMap<Integer, GroupIndex> recoverGroups(SegmentSet segments, List<Integer> fileNumbers)
-            throws IOException {
+    /**
+     * Opens the retained files among {@code fileNumbers} in {@code segments}, and returns the indexes by group ID.
+     *
+     * @param cachedSegmentCount the newest segments, which stay cached for the replay. Older ones serve other replicas
+     */
+    static SortedMap<Integer, GroupIndex> recoverGroups(
+            SegmentSet segments, List<Integer> fileNumbers, int cachedSegmentCount) throws IOException {
         var recovery = new WalRecovery(segments);
         if (!fileNumbers.isEmpty()) {
-            recovery.replaySegments(fileNumbers);
+            recovery.replaySegments(fileNumbers, cachedSegmentCount);
         }
         var indexes = new TreeMap<Integer, GroupIndex>();
         recovery.groups.forEach(
@@ -36,7 +40,7 @@ final class WalRecovery implements WalBatch.RecordVisitor {
         return indexes;
     }
 
-    private void replaySegments(List<Integer> fileNumbers) throws IOException {
+    private void replaySegments(List<Integer> fileNumbers, int cachedSegmentCount) throws IOException {
         // Read the headers from the newest down, because the newest names the oldest segment that is required.
         var headers = new TreeMap<Integer, SegmentHeader>();
         int lastNumber = fileNumbers.getLast();
@@ -49,7 +53,7 @@ final class WalRecovery implements WalBatch.RecordVisitor {
             if (header != null) {
                 headers.put(number, header);
                 firstSegmentNumber = Math.max(firstSegmentNumber, header.firstSegmentNumber());
-            } else if (number == fileNumbers.getLast() && !CommitScanner.skipDamagedCommit(segment)) {
+            } else if (number == fileNumbers.getLast() && !new CommitScanner(segment).skipDamagedCommit()) {
                 segments.closeSegment(number);
                 lastNumber--;
             } else {
@@ -64,6 +68,9 @@ final class WalRecovery implements WalBatch.RecordVisitor {
             }
             if (fileNumbers.contains(number)) {
                 replaySegment(segments.getSegment(number), headers.get(number + 1), number == lastNumber);
+                if (lastNumber - number > cachedSegmentCount) {
+                    segments.getSegment(number).getPrefetch().evictAllPages();
+                }
             } else {
                 recordLostCommit(number);
             }
@@ -73,20 +80,21 @@ final class WalRecovery implements WalBatch.RecordVisitor {
     private static @Nullable SegmentHeader readHeader(WalSegment segment) throws IOException {
         // After a process crash, reads return writes that are not durable yet.
         segment.getFile().syncData();
-        byte[] commit = CommitScanner.readNextCommit(segment);
+        ByteReader commit = new CommitScanner(segment).readNextCommit();
         return commit == null ? null : SegmentHeader.decodeHeader(commit);
     }
 
     private void replaySegment(WalSegment segment, @Nullable SegmentHeader nextHeader, boolean isLast)
             throws IOException {
+        var scanner = new CommitScanner(segment);
         while (nextHeader == null || segment.getEndSector() < nextHeader.previousEndSector()) {
             commitAddress = segment.getEndAddress();
-            byte[] commit = CommitScanner.readNextCommit(segment);
+            ByteReader commit = scanner.readNextCommit();
             if (commit != null) {
-                WalBatch.decodeRecords(new ByteReader(commit), this);
+                WalBatch.decodeRecords(commit, this);
                 continue;
             }
-            boolean wasSkipped = CommitScanner.skipDamagedCommit(segment);
+            boolean wasSkipped = scanner.skipDamagedCommit();
             if (wasSkipped || !isLast) {
                 recordLostCommit(segment.getNumber());
             }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 
 /** One file of the log: a sequence of commits. One thread appends; any thread may read what is durable. */
@@ -23,6 +24,7 @@ final class WalSegment implements Closeable {
     private final int number;
     private final DiskFile file;
     private final SegmentPrefetch prefetch;
+    private final AtomicLong payloadBytes = new AtomicLong();
     private volatile int endSector;
 
     WalSegment(Disk disk, int number) throws IOException {
@@ -60,7 +62,18 @@ final class WalSegment implements Closeable {
         return endSector;
     }
 
-    /** Extends the segment over a commit that recovery has just read. */
+    /** Returns the size of the intact commits without their padding. */
+    long getPayloadBytes() {
+        return payloadBytes.get();
+    }
+
+    /** Extends the segment over an intact commit that recovery has just read. */
+    void addRecoveredCommit(int commitBytes) {
+        payloadBytes.addAndGet(commitBytes);
+        markRecoveredThrough(endSector + Sector.countSectors(commitBytes));
+    }
+
+    /** Extends the segment over sectors that recovery has just read. */
     void markRecoveredThrough(int sectorIndex) {
         endSector = sectorIndex;
         prefetch.markCachedThrough(sectorIndex);
@@ -86,11 +99,12 @@ final class WalSegment implements Closeable {
                 writeBuffer.clear();
             }
         }
+        payloadBytes.addAndGet(commitBytes);
         endSector = commitEnd;
     }
 
     /** Reads and verifies {@code length} payload bytes of one commit. */
-    byte[] readPayload(int payloadOffset, int length) throws IOException {
+    private byte[] readPayload(int payloadOffset, int length) throws IOException {
         return extractPayload(readCoveringSectors(payloadOffset, length), payloadOffset, length);
     }
 
@@ -161,7 +175,7 @@ final class WalSegment implements Closeable {
             }
             int skippedBytes = offset % Sector.PAYLOAD_BYTES;
             int byteCount = Math.min(length - copiedBytes, Sector.PAYLOAD_BYTES - skippedBytes);
-            sector.buffer().get(sector.offset() + Sector.HEADER_BYTES + skippedBytes, payload, copiedBytes, byteCount);
+            sector.copyPayload(skippedBytes, payload, copiedBytes, byteCount);
             copiedBytes += byteCount;
         }
         return payload;

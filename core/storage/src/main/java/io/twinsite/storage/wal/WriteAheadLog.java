@@ -33,6 +33,9 @@ public final class WriteAheadLog implements AutoCloseable {
     /** A restart starts one segment and prepares another. */
     private static final int SEGMENTS_PER_RESTART = 2;
 
+    /** Deleting many files at once would delay the syncs, so a disk with spare space loses one per this many ticks. */
+    private static final int TICKS_PER_DELETION = 10;
+
     private final WalOptions options;
     private final SegmentSet segments;
     private final Runnable submitListener;
@@ -43,7 +46,9 @@ public final class WriteAheadLog implements AutoCloseable {
     private final AtomicLong relocatedBytes = new AtomicLong();
     private volatile WalSegment activeSegment;
     private volatile int segmentCountLimit = Integer.MAX_VALUE;
+    private volatile RetentionSpace retentionSpace = RetentionSpace.UNLIMITED;
     private volatile boolean isWaitingForSpace;
+    private long tickCount;
     private long commitAddress;
     private int commitBytes;
     private @Nullable StorageException failure;
@@ -54,7 +59,7 @@ public final class WriteAheadLog implements AutoCloseable {
         this.segments = segments;
         this.submitListener = submitListener;
         this.writeBuffer = disk.allocateWriteBuffer();
-        var groups = WalRecovery.recoverGroups(segments, WalSegment.listNumbers(disk));
+        var groups = WalRecovery.recoverGroups(segments, WalSegment.listNumbers(disk), options.retainedSegmentCount());
         this.activeSegment = segments.startInitialSegment(writeBuffer);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             shards.add(new ShardLog(shardIndex, options, this));
@@ -89,6 +94,32 @@ public final class WriteAheadLog implements AutoCloseable {
     /** Returns the approximate size of the retained segments. Thread-safe. */
     public long getDiskBytes() {
         return (long) segments.getSegmentCount() * options.segmentBytes();
+    }
+
+    /** Returns the part of {@link #getDiskBytes} that is not padding. Thread-safe. */
+    public long getPayloadBytes() {
+        return segments.getPayloadBytes();
+    }
+
+    /** Returns the part of {@link #getDiskBytes} that replicas or flushes keep beyond the configured size. Thread-safe. */
+    public long getRetainedBytes() {
+        // Only a rotation retires segments, so the log normally has one more than configured.
+        return Math.max(0L, segments.getSegmentCount() - options.retainedSegmentCount() - 1) * options.segmentBytes();
+    }
+
+    /** Returns the space that the log frees within seconds once it retains nothing for other replicas. Thread-safe. */
+    public long getReclaimableBytes() {
+        return getRetainedBytes() + (long) segments.countSurplusFiles() * options.segmentBytes();
+    }
+
+    /** Thread-safe. */
+    public RetentionSpace getRetentionSpace() {
+        return retentionSpace;
+    }
+
+    /** Thread-safe. */
+    public void setRetentionSpace(RetentionSpace space) {
+        retentionSpace = space;
     }
 
     /** Returns whether a segment with known damage is still in use. Thread-safe. */
@@ -239,11 +270,20 @@ public final class WriteAheadLog implements AutoCloseable {
                 : retainedNumber;
     }
 
-    /** Returns whether a rotation would close or retire a damaged segment. */
+    /** Returns whether a rotation would close or retire a damaged segment, or let files be deleted. */
     boolean isRetirementDue() {
+        int requiredSegment = findRequiredSegment();
         int damagedNumber = segments.getLastDamagedNumber();
-        return damagedNumber > 0
-                && (getActiveSegmentNumber() <= damagedNumber || findRequiredSegment() > damagedNumber);
+        return requiredSegment - segments.getFirstNumber() > SegmentSet.MAX_SPARE_FILE_COUNT
+                || (damagedNumber > 0
+                        && (getActiveSegmentNumber() <= damagedNumber || requiredSegment > damagedNumber));
+    }
+
+    /** Deletes the files that a longer log has left behind. One shard calls it in each tick. */
+    void deleteSurplusFileIfDue() {
+        if (++tickCount % TICKS_PER_DELETION == 0 || retentionSpace.spareBytes() <= 0) {
+            segments.deleteSurplusFile();
+        }
     }
 
     private void collectBatches() {

@@ -6,6 +6,7 @@ import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.ShardSettings;
 import io.twinsite.shard.peer.NodeId;
+import io.twinsite.shard.space.RetentionPolicy;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.wal.WalOptions;
 import java.time.Duration;
@@ -90,8 +91,8 @@ public record ClusterSettings(
     }
 
     ShardSettings toShardSettings(NodeId nodeId, int shardCount) {
-        long maxWalBytes = 2L * wal.segmentBytes() * wal.retainedSegmentCount();
-        return new ShardSettings(nodeId, partitionCount, shardCount, maxWalBytes, raft, store, replicator);
+        var retention = new RetentionPolicy(2L * wal.segmentBytes() * wal.retainedSegmentCount(), Long.MAX_VALUE);
+        return new ShardSettings(nodeId, partitionCount, shardCount, retention, raft, store, replicator);
     }
 
     private static RaftSettings drawRaftSettings(Scheduler scheduler, int partitionCount) {
