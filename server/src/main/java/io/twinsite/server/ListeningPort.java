@@ -12,12 +12,16 @@ import io.netty.channel.EventLoop;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.ConfigException;
 import io.twinsite.server.peer.Sockets;
+import io.twinsite.server.security.TlsHandshakes;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** A bound server socket. Binding comes before recovery, so that a port in use is reported at once. */
 final class ListeningPort {
-    /** Bounds the descriptors of the accepted connections that their own event loop has not yet admitted or closed. */
+    /**
+     * Bounds the new connections per turn of an event loop, and their descriptors until it has admitted or closed them.
+     * The others wait in the kernel's queue, where the timeout of their handshake has not started.
+     */
     private static final int MAX_REGISTERING_COUNT = 32;
 
     private final Channel serverChannel;
@@ -58,14 +62,19 @@ final class ListeningPort {
                 connection.pipeline().addLast(initializer);
                 loopIndex = (loopIndex + 1) % connectionLoops.size();
                 addRegisteringCount(1);
-                connectionLoops
-                        .get(loopIndex)
-                        .register(connection)
+                EventLoop loop = connectionLoops.get(loopIndex);
+                loop.register(connection)
                         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-                        .addListener(_ -> context.executor().execute(() -> addRegisteringCount(-1)));
+                        .addListener(_ -> endRegistration(loop));
             }
         });
         serverChannel.config().setAutoRead(true);
+    }
+
+    /** Waits for the loop's next poll, which reads the client's first bytes, and for the handshake that they start. */
+    private void endRegistration(EventLoop loop) {
+        Runnable release = () -> serverChannel.eventLoop().execute(() -> addRegisteringCount(-1));
+        var _ = loop.schedule(() -> TlsHandshakes.runAfterQueuedHandshakes(release), 0, TimeUnit.NANOSECONDS);
     }
 
     private void addRegisteringCount(int difference) {

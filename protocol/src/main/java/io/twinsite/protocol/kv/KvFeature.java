@@ -24,6 +24,9 @@ public final class KvFeature {
     /** Without it, the Java SDK refuses to send a virtual attribute that it does not know. */
     public static final int VIRTUAL_ATTRIBUTES = 0x15;
 
+    /** A request for the {@link ClusterMap} may name the client's epoch and revision, and gets no value if those are current. */
+    public static final int KNOWN_REVISION = 0x1d;
+
     /** The server pushes only the revision of the {@link ClusterMap} when it changes. */
     public static final int REVISION_PUSH = 0x1f;
 

@@ -9,6 +9,7 @@ import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.ConnectionLimiter;
+import io.twinsite.server.security.TlsHandshakes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +52,7 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
         }
         var headMeter = new RequestHeadMeter(permit);
         if (tlsContext != null) {
-            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+            channel.pipeline().addLast(TlsHandshakes.createHandler(tlsContext, channel));
         }
         var decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the cluster map on demand, once per change for all connections. Thread-safe. */
 final class ClusterMapCache {
     /** One revision's JSON for connections without and with a selected bucket. */
-    record EncodedMap(long changeCount, MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
+    record EncodedMap(long changeCount, long failoverCount, MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
 
     private final KvBackend backend;
 
@@ -26,16 +26,23 @@ final class ClusterMapCache {
         return backend.getMapRevision();
     }
 
+    /** See {@link KvBackend#getFailoverCount}. */
+    long getFailoverCount() {
+        return backend.getFailoverCount();
+    }
+
     // Racing threads may each encode a revision, which is cheaper than making an event loop wait.
     EncodedMap getMap() {
         EncodedMap encoded = cachedMap;
         long currentChangeCount = changeCount.get();
+        long failoverCount = getFailoverCount();
         if (encoded == null
+                || encoded.failoverCount() != failoverCount
                 || encoded.changeCount() != currentChangeCount
                 || getRevision().isNewerThan(encoded.revision())) {
             ClusterMap map = backend.createClusterMap();
             encoded = new EncodedMap(
-                    currentChangeCount, map.revision(), map.encodeGlobalConfig(), map.encodeBucketConfig());
+                    currentChangeCount, failoverCount, map.revision(), map.encodeGlobalConfig(), map.encodeBucketConfig());
             cachedMap = encoded;
         }
         return encoded;

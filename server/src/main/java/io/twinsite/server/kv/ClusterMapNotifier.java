@@ -2,9 +2,9 @@ package io.twinsite.server.kv;
 
 import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
+import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.KvFeature;
@@ -13,31 +13,26 @@ import io.twinsite.protocol.kv.KvMagic;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Gets a changed cluster map to one client quickly.
+ * Tracks which cluster map one client has, and gets it a newer one.
  *
  * <p>The Java SDK accepts only a revision in a push, and then fetches the map from a node that may be the failed one.
- * So the push is repeated, and the connection's next request is redirected once with the map, even if this node leads
- * its partition (journal/client-protocol.md).
+ * So after a node's failure, the connection's next request is redirected once with the map, even if this node leads its
+ * partition (journal/client-protocol.md). After a planned handover, the former leader redirects what has moved.
  */
 final class ClusterMapNotifier {
-    /** Collects the many leader changes of one failover into few notifications. */
-    static final int COALESCING_MILLIS = 10;
-
-    static final int REPEAT_INTERVAL_MILLIS = 100;
-    static final int MAX_PUSH_COUNT = 20;
+    private static final int REVISION_BYTES = 2 * Long.BYTES;
 
     private final Channel channel;
     private final KvSession session;
     private final ClusterMapCache cache;
     private final ResponseWriter writer;
-    private final AtomicBoolean scheduled = new AtomicBoolean();
-    private MapRevision sentRevision = MapRevision.NONE;
-    private MapRevision pushedRevision = MapRevision.NONE;
-    private int pushCount;
-    private boolean redirectDue;
+
+    /** The client has this revision or a newer one. It may have fetched that through another connection. */
+    private MapRevision clientRevision = MapRevision.NONE;
+
+    private long clientFailoverCount;
 
     ClusterMapNotifier(Channel channel, KvSession session, ClusterMapCache cache, ResponseWriter writer) {
         this.channel = channel;
@@ -46,63 +41,57 @@ final class ClusterMapNotifier {
         this.writer = writer;
     }
 
-    /** May be called on any thread. */
-    void onMapChanged() {
-        scheduleNotification(COALESCING_MILLIS);
-    }
-
     boolean isRedirectDue() {
-        return redirectDue;
+        return cache.getFailoverCount() != clientFailoverCount && hasStaleMap();
     }
 
-    /** Returns the current map, which the caller must send. */
-    byte[] takeMap() {
-        ClusterMapCache.EncodedMap map = cache.getMap();
-        sentRevision = map.revision();
-        redirectDue = false;
-        return session.isBucketSelected() ? map.bucketConfig() : map.globalConfig();
+    /** Answers with the current map, or without a value if the request's extras name a revision that is as new. */
+    KvFrame answerMapRequest(KvFrame request, ReplyFactory reply) {
+        var extras = ByteBuffer.wrap(request.extras());
+        if (extras.hasRemaining() && extras.remaining() != REVISION_BYTES) {
+            throw new MalformedDataException("a known revision must have %d bytes: extras_bytes=%d"
+                    .formatted(REVISION_BYTES, extras.remaining()));
+        }
+        byte[] map = takeMap();
+        return extras.hasRemaining() && !clientRevision.isNewerThan(new MapRevision(extras.getLong(), extras.getLong()))
+                ? reply.createResponse(KvStatus.SUCCESS)
+                : reply.createJsonResponse(KvStatus.SUCCESS, map);
     }
 
     /** Returns a response that makes the client route its request again. It carries each revision only once. */
     KvFrame createRedirect(ReplyFactory reply) {
-        return cache.getRevision().isNewerThan(sentRevision)
+        return cache.getRevision().isNewerThan(clientRevision)
                 ? reply.createJsonResponse(KvStatus.NOT_MY_PARTITION, takeMap())
                 : reply.createResponse(KvStatus.NOT_MY_PARTITION);
     }
 
-    private void scheduleNotification(int delayMillis) {
-        if (scheduled.compareAndSet(false, true)) {
-            var _ = channel.eventLoop().schedule(this::notifyClient, delayMillis, MILLISECONDS);
-        }
-    }
-
-    private void notifyClient() {
-        scheduled.set(false);
-        MapRevision revision = cache.getRevision();
-        boolean hasStaleMap = !sentRevision.equals(MapRevision.NONE) && revision.isNewerThan(sentRevision);
-        if (!hasStaleMap || !session.isAuthenticated() || !channel.isWritable()) {
+    /** Pushes the map or its revision, if the client's is older and it has asked for that. */
+    void notifyClient() {
+        if (!hasStaleMap() || !session.isAuthenticated() || !channel.isWritable()) {
             return;
         }
-        redirectDue = true;
         if (session.hasFeature(KvFeature.REVISION_PUSH)) {
-            pushRevision(revision);
+            sendPush(cache.getRevision(), NO_BYTES);
         } else if (session.hasFeature(KvFeature.CONFIG_PUSH)) {
             byte[] map = takeMap();
-            sendPush(sentRevision, map);
+            sendPush(clientRevision, map);
         }
     }
 
-    private void pushRevision(MapRevision revision) {
-        pushCount = revision.equals(pushedRevision) ? pushCount + 1 : 1;
-        pushedRevision = revision;
-        if (pushCount < MAX_PUSH_COUNT) {
-            scheduleNotification(REPEAT_INTERVAL_MILLIS);
-        }
-        sendPush(revision, NO_BYTES);
+    private boolean hasStaleMap() {
+        return !clientRevision.equals(MapRevision.NONE) && cache.getRevision().isNewerThan(clientRevision);
+    }
+
+    /** Returns the current map, which the caller must send unless the client has it. */
+    private byte[] takeMap() {
+        ClusterMapCache.EncodedMap map = cache.getMap();
+        clientRevision = map.revision();
+        clientFailoverCount = map.failoverCount();
+        return session.isBucketSelected() ? map.bucketConfig() : map.globalConfig();
     }
 
     private void sendPush(MapRevision revision, byte[] map) {
-        byte[] extras = ByteBuffer.allocate(2 * Long.BYTES)
+        byte[] extras = ByteBuffer.allocate(REVISION_BYTES)
                 .putLong(revision.epoch())
                 .putLong(revision.counter())
                 .array();

@@ -29,6 +29,9 @@ interface KvBackend {
     /** Returns the revision that {@link #createClusterMap} would report, without building the map. */
     MapRevision getMapRevision();
 
+    /** Returns a number that rises once the map reflects that a node has lost its last partition without a handover. */
+    long getFailoverCount();
+
     ClusterMap createClusterMap();
 
     void addMapListener(Runnable listener);

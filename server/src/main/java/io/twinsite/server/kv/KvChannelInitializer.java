@@ -10,15 +10,15 @@ import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.ConnectionLimiter;
+import io.twinsite.server.security.TlsHandshakes;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up each connection that the KV port accepts. */
 public final class KvChannelInitializer extends ChannelInitializer<Channel> {
-    static final int MAX_CONNECTION_COUNT = 8192;
-
     /**
      * The reads of up to 64 KiB per connection and poll. They must exceed what the shards serve meanwhile, or an overload
      * would queue in the socket, where no request can be refused.
@@ -33,6 +33,7 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     private final BufferBudget budget;
     private final ClusterMapCache maps;
     private final Set<KvConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Map<EventExecutor, ClusterMapBroadcaster> broadcastersByLoop = new ConcurrentHashMap<>();
     private final ConnectionLimiter connectionLimiter;
 
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
@@ -51,11 +52,12 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         this.authenticator = authenticator;
         this.tlsContext = tlsContext;
         this.budget = budget;
+        int maxConnectionCount = KvLimits.computeMaxConnectionCount(Runtime.getRuntime().maxMemory());
         connectionLimiter = new ConnectionLimiter(
-                authenticator, () -> ConnectionLimiter.computeConnectionLimit(MAX_CONNECTION_COUNT, DESCRIPTOR_SHARE));
+                authenticator, () -> ConnectionLimiter.computeConnectionLimit(maxConnectionCount, DESCRIPTOR_SHARE));
         maps = new ClusterMapCache(backend);
         backend.addMapListener(
-                () -> connections.forEach(connection -> connection.getNotifier().onMapChanged()));
+                () -> broadcastersByLoop.values().forEach(ClusterMapBroadcaster::onMapChanged));
     }
 
     public boolean hasUnsentResponses() {
@@ -71,12 +73,18 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL));
         if (tlsContext != null) {
-            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+            channel.pipeline().addLast(TlsHandshakes.createHandler(tlsContext, channel));
         }
         var connection = new KvConnection(
                 channel, new KvSession(authenticator, tlsContext != null), backend, maps, budget, permit);
         channel.pipeline().addLast(connection);
         connections.add(connection);
-        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        var broadcaster = broadcastersByLoop.computeIfAbsent(channel.eventLoop(), ClusterMapBroadcaster::new);
+        Runnable notifier = connection.getNotifier()::notifyClient;
+        broadcaster.addNotifier(notifier);
+        channel.closeFuture().addListener(_ -> {
+            connections.remove(connection);
+            broadcaster.removeNotifier(notifier);
+        });
     }
 }

@@ -203,7 +203,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             handleDocumentCommand(frame, reply);
         } else if (frame.opcode() == KvOpcode.GET_CLUSTER_CONFIG) {
             session.requirePrincipal();
-            writer.sendFrame(reply.createJsonResponse(KvStatus.SUCCESS, notifier.takeMap()));
+            writer.sendFrame(notifier.answerMapRequest(frame, reply));
         } else {
             writer.sendFrame(session.answerCommand(frame, reply));
             if (session.isAuthenticated()) {

@@ -32,6 +32,7 @@ final class KvSession {
             KvFeature.FRAMED_REQUESTS,
             KvFeature.SYNCHRONOUS_REPLICATION,
             KvFeature.VIRTUAL_ATTRIBUTES,
+            KvFeature.KNOWN_REVISION,
             KvFeature.REVISION_PUSH,
             KvFeature.VERSION_VECTORS);
 

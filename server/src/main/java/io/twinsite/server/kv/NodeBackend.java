@@ -78,6 +78,11 @@ record NodeBackend(
         return services.leaders().toClientRevision(services.leaders().getRevision());
     }
 
+    @Override
+    public long getFailoverCount() {
+        return services.leaders().getFailoverCount();
+    }
+
     /**
      * A failed node becomes passive with the loss of its last partition. The SDKs then stop polling it, and cancel the
      * requests in flight to it instead of waiting for their timeout. A live node is retained until it has answered them.

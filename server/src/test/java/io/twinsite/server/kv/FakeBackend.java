@@ -23,6 +23,7 @@ final class FakeBackend implements KvBackend {
     private final List<Consumer<Response>> callbacks = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private MapRevision revision = new MapRevision(MapRevision.FIRST_EPOCH, 1);
+    private long failoverCount;
 
     void answerRequest(int index, Response response) {
         callbacks.get(index).accept(response);
@@ -30,6 +31,11 @@ final class FakeBackend implements KvBackend {
 
     void advanceRevision() {
         setRevision(new MapRevision(revision.epoch(), revision.counter() + 1));
+    }
+
+    void failOverNode() {
+        advanceRevision();
+        failoverCount++;
     }
 
     void setRevision(MapRevision newRevision) {
@@ -66,6 +72,11 @@ final class FakeBackend implements KvBackend {
     @Override
     public MapRevision getMapRevision() {
         return revision;
+    }
+
+    @Override
+    public long getFailoverCount() {
+        return failoverCount;
     }
 
     @Override

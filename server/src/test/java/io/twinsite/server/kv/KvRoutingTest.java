@@ -10,6 +10,7 @@ import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvMagic;
+import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -76,18 +77,63 @@ class KvRoutingTest {
     }
 
     @Test
-    void repeatsRevisionPushAndRedirectsOneRequest() {
+    void repeatsRevisionPushAndRedirectsOneRequestAfterFailover() {
         client.performHandshake(Role.APPLICATION, KvFeature.REVISION_PUSH);
 
-        backend.advanceRevision();
+        backend.failOverNode();
         client.advanceTime(Duration.ofSeconds(10));
 
         assertThat(client.receiveFrames())
-                .hasSize(ClusterMapNotifier.MAX_PUSH_COUNT)
+                .hasSize(ClusterMapBroadcaster.REPEAT_DURATION_MILLIS / ClusterMapBroadcaster.REPEAT_INTERVAL_MILLIS)
                 .allMatch(frame -> frame.magic() == KvMagic.SERVER_PUSH);
         assertThat(client.callServer(client.createGet()).partitionOrStatus()).isEqualTo(KvStatus.NOT_MY_PARTITION);
         client.sendFrame(client.createGet());
         assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
+    void redirectsNoRequestAfterHandover() {
+        client.performHandshake(Role.APPLICATION, KvFeature.REVISION_PUSH);
+
+        backend.advanceRevision();
+        client.advanceTime(Duration.ofSeconds(1));
+        client.sendFrame(client.createGet());
+
+        assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
+    void sendsNoMapPushOrRedirectToClientThatNamesCurrentRevision() {
+        client.performHandshake(Role.APPLICATION, KvFeature.REVISION_PUSH, KvFeature.KNOWN_REVISION);
+        backend.failOverNode();
+
+        KvFrame response = requestMap(backend.getMapRevision());
+        client.advanceTime(Duration.ofSeconds(1));
+        client.sendFrame(client.createGet());
+
+        assertThat(response.partitionOrStatus()).isEqualTo(KvStatus.SUCCESS);
+        assertThat(response.value()).isEmpty();
+        assertThat(client.receiveFrames()).isEmpty();
+        assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
+    void sendsMapToClientThatNamesOlderEpoch() {
+        client.performHandshake(Role.APPLICATION, KvFeature.KNOWN_REVISION);
+        backend.setRevision(new MapRevision(7, 0));
+
+        KvFrame response = requestMap(new MapRevision(6, 100));
+
+        assertThat(ClusterMap.parseJson(response.value()).revision()).isEqualTo(backend.getMapRevision());
+    }
+
+    @Test
+    void refusesIncompleteKnownRevision() {
+        client.performHandshake(Role.APPLICATION, KvFeature.KNOWN_REVISION);
+
+        KvFrame request = client.createRequest(KvOpcode.GET_CLUSTER_CONFIG, new byte[8], "", KvFrame.NO_BYTES);
+
+        EmbeddedClient.assertError(client.callServer(request), KvStatus.INVALID, "extras_bytes=8");
     }
 
     @Test
@@ -99,9 +145,6 @@ class KvRoutingTest {
 
         assertThat(client.receiveFrames().getFirst().extras())
                 .isEqualTo(ByteBuffer.allocate(16).putLong(7).putLong(0).array());
-        assertThat(ClusterMap.parseJson(client.callServer(client.createGet()).value())
-                        .revision())
-                .isEqualTo(new MapRevision(7, 0));
     }
 
     @Test
@@ -116,5 +159,10 @@ class KvRoutingTest {
         assertThat(ClusterMap.parseJson(client.receiveFrame().value()).revision())
                 .isEqualTo(backend.getMapRevision());
         assertThat(backend.requests).hasSize(1);
+    }
+
+    private KvFrame requestMap(MapRevision knownRevision) {
+        byte[] extras = ByteBuffer.allocate(16).putLong(knownRevision.epoch()).putLong(knownRevision.counter()).array();
+        return client.callServer(client.createRequest(KvOpcode.GET_CLUSTER_CONFIG, extras, "", KvFrame.NO_BYTES));
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +47,7 @@ public final class LeaderDirectory {
     private final RetainedNodes retainedNodes = new RetainedNodes(() -> listeners.forEach(Runnable::run));
     private final RevisionTracker revisions;
     private final AtomicInteger unknownLeaderCount;
+    private final AtomicLong failoverCount = new AtomicLong();
     private volatile Set<Integer> availableNodes = Set.of();
     private volatile boolean acceptsClients = true;
     private int knownNodeCount;
@@ -80,6 +82,11 @@ public final class LeaderDirectory {
         return revision.epoch() == MapRevision.FIRST_EPOCH
                 ? revision
                 : new MapRevision(revision.epoch(), 2 * revision.counter() + (retainedNodes.isEmpty() ? 1 : 0));
+    }
+
+    /** Counts the nodes that have lost their last partition without a handover. It rises after the revision does. */
+    public long getFailoverCount() {
+        return failoverCount.get();
     }
 
     public RetainedNodes getRetainedNodes() {
@@ -185,9 +192,10 @@ public final class LeaderDirectory {
         localChallengeNanos[partition] = nowNanos;
         if (term != localTerms[partition] || nodeNumber != localLeaders.get(partition)) {
             int formerLeader = localLeaders.getAndSet(partition, nodeNumber);
+            boolean isFailover = formerLeader != NO_LEADER && !isServingClients(formerLeader);
             if (formerLeader == NO_LEADER) {
                 unknownLeaderCount.decrementAndGet();
-            } else if (!isServingClients(formerLeader)) {
+            } else if (isFailover) {
                 // It took no lease, so it has probably failed, and clients must cancel their requests to it now.
                 setNodeAvailable(formerLeader, false);
             }
@@ -195,6 +203,7 @@ public final class LeaderDirectory {
                     RecoveryEpochs.getElectionCount(term) - RecoveryEpochs.getElectionCount(localTerms[partition]);
             localTerms[partition] = term;
             changeRevision(() -> revisions.recordChange(addedElectionCount));
+            failoverCount.addAndGet(isFailover ? 1 : 0);
         }
     }
 

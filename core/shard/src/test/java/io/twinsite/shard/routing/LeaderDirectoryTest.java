@@ -26,6 +26,21 @@ final class LeaderDirectoryTest {
     }
 
     @Test
+    void countsFailoverOnlyForLossOfLastPartitionWithoutLease() {
+        directory.recordLocalLeader(0, 1, 1, 0);
+        directory.recordLocalLeader(1, 1, 1, 0);
+        directory.getRetainedNodes().addLease(1);
+        directory.recordLocalLeader(0, 2, 2, 0);
+        directory.recordLocalLeader(1, 2, 2, 0);
+        directory.recordLocalLeader(0, 3, 3, 0);
+        assertThat(directory.getFailoverCount()).isZero();
+
+        directory.recordLocalLeader(1, 3, 3, 0);
+
+        assertThat(directory.getFailoverCount()).isOne();
+    }
+
+    @Test
     void acceptsLowerLocalTermOnlyOnceTheClaimIsNoLongerRepeated() {
         directory.recordLocalLeader(0, 1, 9, 0);
         directory.recordLocalLeader(0, 1, 9, Duration.ofSeconds(4).toNanos());

@@ -112,6 +112,11 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     }
 
     @Override
+    public long getFailoverCount() {
+        return 0;
+    }
+
+    @Override
     public ClusterMap createClusterMap() {
         return new ClusterMap(getMapRevision(), false, List.of(), List.of(), new int[] {ClusterMap.NO_LEADER});
     }
