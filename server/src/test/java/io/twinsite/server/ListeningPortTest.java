@@ -68,9 +68,11 @@ class ListeningPortTest {
                 }
             });
 
-            assertThat(registrations.tryAcquire(connectionCount / 2, 1, TimeUnit.SECONDS)).isFalse();
+            assertThat(registrations.tryAcquire(connectionCount / 2, 1, TimeUnit.SECONDS))
+                    .isFalse();
             isHandshakeDone.complete(null);
-            assertThat(registrations.tryAcquire(connectionCount, 1, TimeUnit.MINUTES)).isTrue();
+            assertThat(registrations.tryAcquire(connectionCount, 1, TimeUnit.MINUTES))
+                    .isTrue();
         } finally {
             isHandshakeDone.complete(null);
             for (Socket socket : sockets) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the cluster map on demand, once per change for all connections. Thread-safe. */
 final class ClusterMapCache {
     /** One revision's JSON for connections without and with a selected bucket. */
-    record EncodedMap(long changeCount, long failoverCount, MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
+    record EncodedMap(
+            long changeCount, long failoverCount, MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
 
     private final KvBackend backend;
 
@@ -42,7 +43,11 @@ final class ClusterMapCache {
                 || getRevision().isNewerThan(encoded.revision())) {
             ClusterMap map = backend.createClusterMap();
             encoded = new EncodedMap(
-                    currentChangeCount, failoverCount, map.revision(), map.encodeGlobalConfig(), map.encodeBucketConfig());
+                    currentChangeCount,
+                    failoverCount,
+                    map.revision(),
+                    map.encodeGlobalConfig(),
+                    map.encodeBucketConfig());
             cachedMap = encoded;
         }
         return encoded;

@@ -52,12 +52,12 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         this.authenticator = authenticator;
         this.tlsContext = tlsContext;
         this.budget = budget;
-        int maxConnectionCount = KvLimits.computeMaxConnectionCount(Runtime.getRuntime().maxMemory());
+        int maxConnectionCount =
+                KvLimits.computeMaxConnectionCount(Runtime.getRuntime().maxMemory());
         connectionLimiter = new ConnectionLimiter(
                 authenticator, () -> ConnectionLimiter.computeConnectionLimit(maxConnectionCount, DESCRIPTOR_SHARE));
         maps = new ClusterMapCache(backend);
-        backend.addMapListener(
-                () -> broadcastersByLoop.values().forEach(ClusterMapBroadcaster::onMapChanged));
+        backend.addMapListener(() -> broadcastersByLoop.values().forEach(ClusterMapBroadcaster::onMapChanged));
     }
 
     public boolean hasUnsentResponses() {

@@ -121,7 +121,7 @@ final class PlacementService {
         var members = new TreeMap<Integer, SiteMember>();
         registry.getSiteEntries().forEach((node, entry) -> {
             boolean isLeaving = entry.state() == MemberState.LEAVING || entry.state() == MemberState.REMOVED;
-            members.put(node, new SiteMember(entry.member().rack(), isLeaving));
+            members.put(node, new SiteMember(entry.member().rack(), isLeaving, entry.state() == MemberState.DRAINED));
         });
         return members;
     }

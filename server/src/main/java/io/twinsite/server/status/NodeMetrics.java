@@ -110,6 +110,10 @@ final class NodeMetrics {
                 "wal_size_bytes",
                 "Disk space of the write-ahead log.",
                 report.resources().walBytes());
+        metrics.addGauge(
+                "wal_retained_bytes",
+                "The part of the write-ahead log beyond wal_size, which is kept for replicas or flushes that are behind.",
+                report.resources().walRetainedBytes());
     }
 
     private void addClockMetrics() {

@@ -38,6 +38,7 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
             long diskTotalBytes,
             long engineBytes,
             long walBytes,
+            long walRetainedBytes,
             long backlogBudgetBytes,
             @Nullable DiskState disk,
             @Nullable List<ScrubStatus> scrubs,

@@ -75,6 +75,7 @@ public final class StatusCollector {
                 storage.getTotalDiskBytes(),
                 storage.getEngineBytes(),
                 storage.getWalBytes(),
+                storage.getWal().getLog().getRetainedBytes(),
                 services.config().tuning().computeBacklogBudgetBytes(storage.getTotalDiskBytes()),
                 rateSampler.describeDisk(storage.getDiskMonitor()),
                 DamageSummaries.readScrubs(storage),

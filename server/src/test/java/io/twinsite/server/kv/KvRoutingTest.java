@@ -162,7 +162,10 @@ class KvRoutingTest {
     }
 
     private KvFrame requestMap(MapRevision knownRevision) {
-        byte[] extras = ByteBuffer.allocate(16).putLong(knownRevision.epoch()).putLong(knownRevision.counter()).array();
+        byte[] extras = ByteBuffer.allocate(16)
+                .putLong(knownRevision.epoch())
+                .putLong(knownRevision.counter())
+                .array();
         return client.callServer(client.createRequest(KvOpcode.GET_CLUSTER_CONFIG, extras, "", KvFrame.NO_BYTES));
     }
 }

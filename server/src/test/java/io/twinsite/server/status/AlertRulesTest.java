@@ -356,6 +356,7 @@ class AlertRulesTest {
                         1000,
                         0,
                         0,
+                        0,
                         BUDGET_BYTES,
                         diskState,
                         Stream.of(ScrubStatus.Target.values())

@@ -27,8 +27,11 @@ public final class PlacementCoordinator {
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long LEADERLESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An operator drains a node before a planned absence, after which it catches up from the others' logs. */
+    private static final int DRAINED_DELAY_FACTOR = 12;
+
     /** A node in the site's member list. {@code isLeaving} stays true once it has been removed. */
-    public record SiteMember(String rack, boolean isLeaving) {}
+    public record SiteMember(String rack, boolean isLeaving, boolean isDrained) {}
 
     /** The orders to execute, and the leaving nodes that no longer hold a replica. */
     public record Plan(List<PlacementOrder> orders, List<Integer> evacuatedNodes) {}
@@ -141,8 +144,8 @@ public final class PlacementCoordinator {
 
     private Availability getAvailability(int node, SiteMember member, Set<Integer> reachableNodes) {
         long nowNanos = clock.getMonotonicNanos();
-        boolean isDead =
-                nowNanos - lastContactNanosByNode.computeIfAbsent(node, _ -> nowNanos) >= replacementDelayNanos;
+        long absenceNanos = nowNanos - lastContactNanosByNode.computeIfAbsent(node, _ -> nowNanos);
+        boolean isDead = absenceNanos / (member.isDrained() ? DRAINED_DELAY_FACTOR : 1) >= replacementDelayNanos;
         if (isDead || member.isLeaving()) {
             return Availability.EVACUATING;
         }

@@ -58,7 +58,9 @@ final class ModelSite implements NodeClock {
             nodes.forEach((number, node) -> members.put(
                     number,
                     new PlacementCoordinator.SiteMember(
-                            node.rack(), node.availability() == PlacementNode.Availability.EVACUATING)));
+                            node.rack(),
+                            node.availability() == PlacementNode.Availability.EVACUATING,
+                            number == drainedNode)));
             return members;
         });
         return coordinator;

@@ -51,6 +51,21 @@ final class PlacementCoordinatorTest {
     }
 
     @Test
+    void replacesDrainedNodeOnlyAfterTwelveDelays() {
+        site.drainedNode = 5;
+        site.setAvailability(5, Availability.UNREACHABLE);
+        site.runUntilSettled();
+        site.advanceTime(ModelSite.REPLACEMENT_DELAY.multipliedBy(12).minusSeconds(1));
+        site.runUntilSettled();
+        assertThat(site.copyCount).isZero();
+
+        site.advanceTime(Duration.ofSeconds(1));
+        site.runUntilSettled();
+
+        assertThat(site.countReplicas(5)).isZero();
+    }
+
+    @Test
     void completesRemovalOnceNodeHasNoReplica() {
         site.setAvailability(5, Availability.EVACUATING);
         assertThat(site.createPlan().evacuatedNodes()).isEmpty();

@@ -97,7 +97,7 @@ final class SimulatedPlacement {
         var members = new TreeMap<Integer, SiteMember>();
         for (SimulatedNode member : siteNodes) {
             int number = member.getId().number();
-            members.put(number, new SiteMember("rack-" + number, member.isLeaving()));
+            members.put(number, new SiteMember("rack-" + number, member.isLeaving(), /* isDrained= */ false));
         }
         return members;
     }
