@@ -17,6 +17,7 @@ final class CommitScanner {
     /** The result of the latest read, which usually covers many commits. */
     private List<Sector> sectors = List.of();
 
+    private byte[] sectorBytes = {};
     private byte[] payload = {};
 
     CommitScanner(WalSegment segment) throws IOException {
@@ -82,7 +83,11 @@ final class CommitScanner {
                 || index > sectors.getLast().index()) {
             // Recovery reads all headers before any other commit.
             int maxCount = index == 0 ? Sector.SECTORS_PER_BLOCK : SECTORS_PER_READ;
-            sectors = segment.readSectors(index, Math.clamp(fileEnd - index, 1, maxCount));
+            int sectorCount = Math.clamp(fileEnd - index, 1, maxCount);
+            if (sectorBytes.length < sectorCount * Disk.SECTOR_BYTES) {
+                sectorBytes = new byte[sectorCount * Disk.SECTOR_BYTES];
+            }
+            sectors = segment.readSectors(index, sectorCount, sectorBytes);
         }
         return sectors.get(index - sectors.getFirst().index());
     }

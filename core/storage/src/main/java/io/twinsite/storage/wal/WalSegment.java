@@ -120,10 +120,10 @@ final class WalSegment implements Closeable {
                 term, type, isCovered ? extractPayload(sectors, bodyOffset, length) : readPayload(bodyOffset, length));
     }
 
-    /** Returns an unreadable sector as a damaged one. */
-    List<Sector> readSectors(int firstSector, int sectorCount) throws IOException {
+    /** Returns views of {@code bytes}, which it may overwrite, and an unreadable sector as a damaged one. */
+    List<Sector> readSectors(int firstSector, int sectorCount, byte[] bytes) throws IOException {
         try {
-            return readAllSectors(firstSector, sectorCount);
+            return readAllSectors(firstSector, sectorCount, bytes);
         } catch (IOException failure) {
             if (!MediaErrors.isCauseOf(failure)) {
                 throw failure;
@@ -137,9 +137,13 @@ final class WalSegment implements Closeable {
         }
     }
 
-    private List<Sector> readAllSectors(int firstSector, int sectorCount) throws IOException {
-        var buffer =
-                ByteBuffer.wrap(file.readBytes(Sector.getFilePosition(firstSector), sectorCount * Disk.SECTOR_BYTES));
+    private List<Sector> readSectors(int firstSector, int sectorCount) throws IOException {
+        return readSectors(firstSector, sectorCount, new byte[sectorCount * Disk.SECTOR_BYTES]);
+    }
+
+    private List<Sector> readAllSectors(int firstSector, int sectorCount, byte[] bytes) throws IOException {
+        file.readInto(Sector.getFilePosition(firstSector), bytes, sectorCount * Disk.SECTOR_BYTES);
+        var buffer = ByteBuffer.wrap(bytes);
         var sectors = new ArrayList<Sector>(sectorCount);
         for (int index = 0; index < sectorCount; index++) {
             sectors.add(new Sector(buffer, index * Disk.SECTOR_BYTES, firstSector + index));

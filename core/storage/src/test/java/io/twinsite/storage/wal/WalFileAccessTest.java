@@ -56,7 +56,7 @@ class WalFileAccessTest {
 
         try (var log = openLog()) {
             assertThat(log.getShard(0).countEntries()).isEqualTo(segmentCount * (BLOCKS_PER_SEGMENT - 1L));
-            assertThat(calls).filteredOn("readBytes"::equals).hasSizeLessThanOrEqualTo(3 * segmentCount);
+            assertThat(calls).filteredOn("readInto"::equals).hasSizeBetween(segmentCount, 3 * segmentCount);
             assertThat(calls)
                     .filteredOn("evictPages"::equals)
                     .hasSize(segmentCount - OPTIONS.retainedSegmentCount() - 1);
