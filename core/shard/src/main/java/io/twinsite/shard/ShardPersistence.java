@@ -56,7 +56,8 @@ final class ShardPersistence {
             storage.requestFlush();
         }
         raft.compactLog(partition, index, retention);
-        if (log.getFirstIndex(partition) <= requestedIndex && wal.getDiskBytes() > retentionPolicy.unconditionalBytes()) {
+        if (log.getFirstIndex(partition) <= requestedIndex
+                && wal.getDiskBytes() > retentionPolicy.unconditionalBytes()) {
             relocateIfBlocked(partition, index);
         }
     }
