@@ -2,7 +2,6 @@ import io.twinsite.storage.wal.ShardLog;
 import io.twinsite.storage.wal.WalOptions;
 import io.twinsite.storage.wal.WalService;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -23,7 +22,7 @@ final class WalBenchmark {
     void main(String[] arguments) {
         Path directory = Path.of(arguments[0]);
         try (var service = new WalService(directory, OPTIONS)) {
-            service.startWriter(Duration.ZERO, _ -> commitSignal.release(), Throwable::printStackTrace);
+            service.startWriter(_ -> commitSignal.release(), Throwable::printStackTrace);
             for (int entryCount : ENTRIES_PER_COMMIT) {
                 measureCommits(service.getLog().getShard(0), entryCount);
             }

@@ -41,7 +41,6 @@ import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.SpaceLevel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -169,7 +168,7 @@ final class NodeServer {
                 .scheduleWithFixedDelay(
                         this::publishDiskState, 0, DiskMonitor.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         new HealthService(health).startChecks(services, controlLoop, this::haltNode);
-        storage.getWal().startWriter(Duration.ZERO, index -> runners.get(index).notifyWalSynced(), this::haltNode);
+        storage.getWal().startWriter(index -> runners.get(index).notifyWalSynced(), this::haltNode);
         runners.forEach(ShardRunner::startTicking);
     }
 

@@ -194,6 +194,10 @@ final class Leader {
             shard.dirtyGroups.add(replica.groupId);
         }
         for (FollowerProgress follower : followers.getAll()) {
+            // The partition refuses requests until its successor has acknowledged the whole log.
+            if (transfer.isActive()) {
+                follower.expediteEntries();
+            }
             follower.sendPending();
         }
     }

@@ -173,6 +173,20 @@ class LoadBatchingTest {
     }
 
     @Test
+    void handsOverToSpareFollowerWithoutWaitingForDeferredWork() {
+        runLoad(this::startWrite);
+        int spareId = findSpareId();
+        scheduleLoad(this::startWrite, 1);
+        cluster.loop.advanceTime(MAX_WRITE_MILLIS);
+
+        leader.scheduleTurn(0, () -> leader.raft.transferLeadership(0, spareId));
+        cluster.loop.advanceTime(MAX_WRITE_MILLIS);
+
+        assertThat(cluster.getStatus(1, 0).leaderId()).isNotEqualTo(1);
+        assertThat(cluster.getStatus(spareId, 0).role()).isEqualTo(GroupStatus.Role.CANDIDATE);
+    }
+
+    @Test
     void electsPromptFollowerWithoutWaitingForSpareOne() {
         runLoad(this::startWrite);
         scheduleLoad(this::startWrite, LED_GROUP_COUNT);

@@ -22,6 +22,9 @@ public final class RoundSchedule {
 
     private static final long INTERVAL_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(400);
 
+    /** A write waits for about this many polls, on its leader and its follower. */
+    private static final int POLLS_PER_ROUND = 4;
+
     /** The weight of a round, or of a tick, in its moving average is the inverse of this. */
     private static final int SMOOTHING_COUNT = 8;
 
@@ -73,6 +76,11 @@ public final class RoundSchedule {
     /** Returns the present interval between the starts of two rounds. */
     public long getRoundIntervalNanos() {
         return Math.min(MAX_ROUND_INTERVAL_NANOS, (long) (averageOverlapCount * INTERVAL_NANOS_PER_REQUEST));
+    }
+
+    /** Returns how long a host may let input collect between two polls. It is 0 unless requests overlap. */
+    public long getPollIntervalNanos() {
+        return getRoundIntervalNanos() / POLLS_PER_ROUND;
     }
 
     /** Returns the monotonic time at which waiting work needs a turn, or {@link #NEVER}. */

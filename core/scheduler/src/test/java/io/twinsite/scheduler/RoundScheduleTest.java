@@ -22,6 +22,7 @@ class RoundScheduleTest {
         runTurns(TURNS_PER_SECOND, 1, 0);
 
         assertThat(roundCount).isEqualTo(TURNS_PER_SECOND);
+        assertThat(rounds.getPollIntervalNanos()).isZero();
     }
 
     @Test

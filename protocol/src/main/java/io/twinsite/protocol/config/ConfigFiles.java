@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.twinsite.files.AtomicFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads and writes configuration records. */
 public final class ConfigFiles {
@@ -23,6 +25,9 @@ public final class ConfigFiles {
             .writer(new DefaultPrettyPrinter(
                             Separators.createDefaultInstance().withObjectFieldValueSpacing(Separators.Spacing.AFTER))
                     .withArrayIndenter(DefaultIndenter.SYSTEM_LINEFEED_INSTANCE));
+
+    /** A node reads its files every second, and a new mapper takes milliseconds to inspect the record classes. */
+    private static final Map<Path, JsonMapper> MAPPERS_BY_DIRECTORY = new ConcurrentHashMap<>();
 
     private ConfigFiles() {}
 
@@ -48,7 +53,7 @@ public final class ConfigFiles {
 
     /** Parses {@code json} like {@link #read}; {@code source} names its origin in error messages. */
     public static <T> T parse(String source, byte[] json, Path baseDirectory, Class<T> type, Object defaults) {
-        var mapper = ConfigMapper.create(baseDirectory);
+        var mapper = MAPPERS_BY_DIRECTORY.computeIfAbsent(baseDirectory, ConfigMapper::create);
         JsonNode root = mapper.valueToTree(defaults);
         try {
             JsonNode overrides = mapper.readTree(json);

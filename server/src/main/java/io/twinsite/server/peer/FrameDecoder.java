@@ -2,6 +2,7 @@ package io.twinsite.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.scheduler.RoundSchedule;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class FrameDecoder {
     static final int HEADER_BYTES = Integer.BYTES + 1;
 
-    /** A larger payload gets its own buffer, so that a connection retains little memory. */
-    private static final int MAX_REUSED_BYTES = 64 << 10;
+    /** A larger payload gets its own buffer, so that a connection retains little memory. Deferred entries fit. */
+    private static final int MAX_REUSED_BYTES = 2 * RoundSchedule.MAX_DEFERRED_BYTES;
 
     /** Receives the first {@code length} bytes of {@code buffer}, which the next frame overwrites. */
     @FunctionalInterface

@@ -39,7 +39,7 @@ public final class ShardRunner implements PeerListener {
     private final Shard shard;
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
-    private final Runnable pollTask = this::recordPoll;
+    private final Runnable pollTask = this::preparePoll;
     private final Runnable timerTask = this::scheduleFlush;
     private final ShardLatencies latencies;
     private long turnStartNanos;
@@ -173,9 +173,12 @@ public final class ShardRunner implements PeerListener {
         }
     }
 
-    private void recordPoll() {
+    private void preparePoll() {
         isPollTaskScheduled = false;
         turns.recordPoll();
+        if (!isFlushScheduled) {
+            turns.pauseBeforePoll(shard.getScheduler().getRounds().getPollIntervalNanos());
+        }
     }
 
     private void runOrFail(Runnable action) {

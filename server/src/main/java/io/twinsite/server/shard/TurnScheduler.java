@@ -4,19 +4,24 @@ import io.netty.channel.EventLoop;
 import io.twinsite.scheduler.RoundSchedule;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a shard's turns from starving its sockets and timers. An event loop polls them only when its task queue is
+ * Schedules a shard's turns on its event loop, and keeps them from starving its sockets and timers. An event loop polls them only when its task queue is
  * empty, and a turn that outlasts a log sync always finds the sync's notification there, which causes another turn.
  */
 final class TurnScheduler {
     /** The second turn sends what a sync during the first has made durable. */
     static final int MAX_QUEUED_TURNS_PER_POLL = 2;
 
+    /** Linux lets a sleep last this much longer. A shorter pause would save no wake-up. */
+    private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
     private final EventLoop eventLoop;
     private final Runnable turn;
     private int queuedTurnCount;
+    private long lastPollNanos = System.nanoTime();
     private @Nullable Future<?> timer;
     private long timerNanos = RoundSchedule.NEVER;
 
@@ -53,6 +58,20 @@ final class TurnScheduler {
         timer = deadlineNanos == RoundSchedule.NEVER
                 ? null
                 : eventLoop.schedule(action, Math.max(deadlineNanos, nowNanos) - nowNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * Sleeps until {@code intervalNanos} after the previous call, but not beyond the timer. The loop is not waiting for
+     * input meanwhile, so packets and tasks collect without the system calls and interrupts that would wake it for each.
+     */
+    void pauseBeforePoll(long intervalNanos) {
+        long nowNanos = System.nanoTime();
+        long endNanos = Math.clamp(timerNanos, nowNanos, Math.max(nowNanos, lastPollNanos + intervalNanos));
+        if (endNanos - nowNanos > 2 * TIMER_SLACK_NANOS) {
+            LockSupport.parkNanos(endNanos - nowNanos - TIMER_SLACK_NANOS);
+            nowNanos = endNanos;
+        }
+        lastPollNanos = nowNanos;
     }
 
     /** Notes that the loop will poll before the next turn. */

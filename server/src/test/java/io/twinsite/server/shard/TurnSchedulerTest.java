@@ -3,7 +3,10 @@ package io.twinsite.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.server.peer.Sockets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +34,33 @@ class TurnSchedulerTest {
         });
 
         assertThat(turnCountAtTimer.join()).isLessThanOrEqualTo(TurnScheduler.MAX_QUEUED_TURNS_PER_POLL);
+    }
+
+    @Test
+    void runsOnlyLatestTimer() {
+        var firedTimers = new ArrayList<String>();
+        var result = new CompletableFuture<List<String>>();
+
+        eventLoop.execute(() -> {
+            scheduler.setTimer(System.nanoTime(), () -> firedTimers.add("cancelled"));
+            scheduler.setTimer(RoundSchedule.NEVER, () -> firedTimers.add("never"));
+            scheduler.setTimer(System.nanoTime(), () -> firedTimers.add("replaced"));
+            scheduler.setTimer(System.nanoTime() + 1_000_000, () -> result.complete(List.copyOf(firedTimers)));
+        });
+
+        assertThat(result.join()).isEmpty();
+    }
+
+    @Test
+    void endsPauseAtTimer() throws Exception {
+        var timerFired = new CompletableFuture<Boolean>();
+
+        eventLoop.execute(() -> {
+            scheduler.setTimer(System.nanoTime() + 1_000_000, () -> timerFired.complete(true));
+            scheduler.pauseBeforePoll(TimeUnit.HOURS.toNanos(1));
+        });
+
+        assertThat(timerFired.get(1, TimeUnit.MINUTES)).isTrue();
     }
 
     // The queued task stands for the notification of a log sync that ended during the turn.

@@ -12,7 +12,7 @@ public interface LinkHost {
     /** Returns the eligibility that each frame's header announces. */
     boolean acceptsLeadership();
 
-    /** Returns the writer that holds an outgoing frame. */
+    /** Returns the writer for an outgoing header or fragment. */
     ByteWriter getFrameWriter();
 
     /** Keeps no reference to {@code frame}. */

@@ -17,7 +17,11 @@ public final class ShardLink {
     private final LinkHost shard;
     private final FragmentSplitter splitter;
     private final InactivityTimeout inactivityTimeout;
+
+    /** A placeholder for the next frame's header, and then its messages. If the header's size is right, they need no copy. */
     private ByteWriter bodyWriter = new ByteWriter();
+
+    private int headerBytes;
     private long bootNonce;
     private long sentSequence;
     private long receivedSequence;
@@ -56,7 +60,7 @@ public final class ShardLink {
 
     /** Makes this turn send the messages so far. */
     public void expediteBody() {
-        isFrameDue |= bodyWriter.getSize() > 0;
+        isFrameDue |= getBodyBytes() > 0;
     }
 
     /** Makes this turn send a frame with {@link FrameHeader#isUrgent}. */
@@ -77,7 +81,7 @@ public final class ShardLink {
         isReachable = false;
         nextHeartbeatMillis = 0;
         // Invariant: a reply reaches only the process that sent the request.
-        bodyWriter.clear();
+        clearBody();
         skipSequence();
     }
 
@@ -114,35 +118,54 @@ public final class ShardLink {
             return;
         }
         nextHeartbeatMillis = shard.getNowMillis() + settings.heartbeatIntervalMillis();
-        int bodyBytes = bodyWriter.getSize();
+        int bodyBytes = getBodyBytes();
         splitter.startPayload(bodyBytes);
         do {
             sendFragment();
         } while (splitter.selectNextFragment());
         isFrameDue = false;
         isFrameUrgent = false;
-        bodyWriter.clear();
-        if (bodyBytes > MAX_RETAINED_BUFFER_BYTES) {
+        clearBody();
+        createHeader().writeTo(bodyWriter);
+        headerBytes = bodyWriter.getSize();
+    }
+
+    private int getBodyBytes() {
+        return bodyWriter.getSize() - headerBytes;
+    }
+
+    private void clearBody() {
+        if (getBodyBytes() > MAX_RETAINED_BUFFER_BYTES) {
             bodyWriter = new ByteWriter();
         }
+        bodyWriter.clear();
+        headerBytes = 0;
     }
 
     private void sendFragment() {
         sentSequence++;
         ByteWriter frame = shard.getFrameWriter();
         frame.clear();
-        new FrameHeader(
-                        shard.getBootNonce(),
-                        bootNonce,
-                        sentSequence,
-                        receivedSequence,
-                        shard.acceptsLeadership(),
-                        isFrameUrgent,
-                        splitter.getOffset(),
-                        splitter.isLastFragment())
-                .writeTo(frame);
-        frame.writeRaw(bodyWriter.getBuffer(), splitter.getOffset(), splitter.getLength());
-        shard.sendFrame(nodeId, shardIndex, frame);
+        createHeader().writeTo(frame);
+        if (splitter.getLength() == getBodyBytes() && frame.getSize() == headerBytes) {
+            System.arraycopy(frame.getBuffer(), 0, bodyWriter.getBuffer(), 0, headerBytes);
+            shard.sendFrame(nodeId, shardIndex, bodyWriter);
+        } else {
+            frame.writeRaw(bodyWriter.getBuffer(), headerBytes + splitter.getOffset(), splitter.getLength());
+            shard.sendFrame(nodeId, shardIndex, frame);
+        }
+    }
+
+    private FrameHeader createHeader() {
+        return new FrameHeader(
+                shard.getBootNonce(),
+                bootNonce,
+                sentSequence,
+                receivedSequence,
+                shard.acceptsLeadership(),
+                isFrameUrgent,
+                splitter.getOffset(),
+                splitter.isLastFragment());
     }
 
     private void onEcho(long sequence) {

@@ -6,7 +6,6 @@ import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -52,15 +51,13 @@ public final class WalService implements AutoCloseable {
     /**
      * Starts committing. Both listeners run on the writer thread.
      *
-     * @param minCommitInterval the shortest time between the starts of two commits, which trades latency for CPU
      * @param durabilityListener see {@link WriteAheadLog#syncCommit}
      * @param failureListener must stop the node; nothing becomes durable afterwards
      */
-    public void startWriter(
-            Duration minCommitInterval, IntConsumer durabilityListener, Consumer<Throwable> failureListener) {
+    public void startWriter(IntConsumer durabilityListener, Consumer<Throwable> failureListener) {
         threads.execute(() -> {
             try {
-                commitUntilClosed(minCommitInterval.toNanos(), durabilityListener);
+                commitUntilClosed(durabilityListener);
             } catch (RuntimeException | Error failure) {
                 // A rotation that races with close() fails to schedule its preparation.
                 if (!isClosed) {
@@ -79,12 +76,11 @@ public final class WalService implements AutoCloseable {
         log.close();
     }
 
-    private void commitUntilClosed(long minIntervalNanos, IntConsumer durabilityListener) {
+    private void commitUntilClosed(IntConsumer durabilityListener) {
         while (!isClosed) {
             if (log.hasSubmittedBatches()) {
                 long commitStartNanos = System.nanoTime();
                 commitStartListener.run();
-                long nextCommitNanos = commitStartNanos + minIntervalNanos;
                 log.writeCommit();
                 if (log.isWaitingForSpace()) {
                     LockSupport.parkNanos(DiskFull.RETRY_INTERVAL_NANOS);
@@ -92,9 +88,7 @@ public final class WalService implements AutoCloseable {
                 }
                 log.syncCommit(durabilityListener);
                 commitEndListener.run();
-                long endNanos = System.nanoTime();
-                syncLatency.recordNanos(endNanos - commitStartNanos);
-                LockSupport.parkNanos(nextCommitNanos - endNanos);
+                syncLatency.recordNanos(System.nanoTime() - commitStartNanos);
             } else {
                 submitSignal.acquireUninterruptibly();
             }

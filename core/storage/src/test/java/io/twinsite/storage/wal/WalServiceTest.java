@@ -3,7 +3,6 @@ package io.twinsite.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
@@ -22,7 +21,7 @@ class WalServiceTest {
     void readsEntriesLargerThanSegmentBeforeAndAfterRestart(@TempDir Path directory) throws InterruptedException {
         try (var service = new WalService(directory, OPTIONS)) {
             var commitSignal = new Semaphore(0);
-            service.startWriter(Duration.ZERO, _ -> commitSignal.release(), Assertions::fail);
+            service.startWriter(_ -> commitSignal.release(), Assertions::fail);
             ShardLog shard = service.getLog().getShard(0);
             for (int size : PAYLOAD_SIZES) {
                 shard.appendEntry(0, shard.getLastIndex(0) + 1, 1, 2, createPayload(size));
