@@ -80,14 +80,18 @@ public final class Attributes {
 
     /** Like {@link #withAttribute}, with {@code json} in UTF-8. */
     public Attributes withAttributeBytes(String name, byte[] json) {
+        return withAttributeBytes(name, json, 0, json.length);
+    }
+
+    public Attributes withAttributeBytes(String name, byte[] jsonBuffer, int jsonOffset, int jsonBytes) {
         int offset = findEntryOffset(name);
         int startOffset = offset == NOT_FOUND ? findInsertionOffset(name) : offset;
         int endOffset = offset == NOT_FOUND ? startOffset : getEndOffset(offset);
         int retainedBytes = encoded.length - (endOffset - startOffset);
-        var writer = new ByteWriter(retainedBytes + name.length() + json.length + MIN_PREFIX_BYTES);
+        var writer = new ByteWriter(retainedBytes + name.length() + jsonBytes + MIN_PREFIX_BYTES);
         writer.writeRaw(encoded, 0, startOffset);
         writer.writeString(name);
-        writer.writeBytes(json);
+        writer.writeBytes(jsonBuffer, jsonOffset, jsonBytes);
         writer.writeRaw(encoded, endOffset, encoded.length - endOffset);
         // A typical attribute fills the initial capacity exactly, and needs no second copy.
         return new Attributes(
@@ -142,6 +146,9 @@ public final class Attributes {
     }
 
     private int findEntryOffset(String name) {
+        if (getEncoding().length == 0) {
+            return NOT_FOUND;
+        }
         byte[] nameBytes = name.getBytes(UTF_8);
         var reader = createReader(0);
         while (reader.hasRemaining()) {

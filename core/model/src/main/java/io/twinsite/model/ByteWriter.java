@@ -55,7 +55,8 @@ public final class ByteWriter {
     }
 
     public void writeVarLong(long value) {
-        reserveBytes(MAX_VARINT_BYTES);
+        // An exact reservation lets a caller size the array exactly.
+        reserveBytes(value >>> 7 == 0 ? 1 : MAX_VARINT_BYTES);
         long remainder = value;
         while ((remainder & ~0x7FL) != 0) {
             buffer[size++] = (byte) (remainder | 0x80);
@@ -80,13 +81,32 @@ public final class ByteWriter {
     }
 
     public void writeString(String text) {
-        writeBytes(text.getBytes(StandardCharsets.UTF_8));
+        int startSize = size;
+        writeVarLong(text.length());
+        int offset = skipBytes(text.length());
+        int characterBits = 0;
+        for (int index = 0; index < text.length(); index++) {
+            characterBits |= text.charAt(index);
+            buffer[offset + index] = (byte) text.charAt(index);
+        }
+        // Only text beyond ASCII needs the encoder, which allocates.
+        if (characterBits >= 0x80) {
+            size = startSize;
+            writeBytes(text.getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     public void writeRaw(byte[] bytes, int offset, int length) {
         reserveBytes(length);
         System.arraycopy(bytes, offset, buffer, size, length);
         size += length;
+    }
+
+    /** Adds {@code byteCount} bytes for the caller to fill in {@link #getBuffer}, and returns their offset. */
+    public int skipBytes(int byteCount) {
+        reserveBytes(byteCount);
+        size += byteCount;
+        return size - byteCount;
     }
 
     public int getSize() {

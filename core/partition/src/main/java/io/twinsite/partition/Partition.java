@@ -8,6 +8,7 @@ import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.api.WriteEvidence;
 import io.twinsite.partition.migration.ReleasedEntries;
@@ -26,6 +27,7 @@ import io.twinsite.partition.salvage.WriteSalvage;
 import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.EntryFragments;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.LogPreview;
@@ -37,6 +39,7 @@ import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.raft.StateMachine;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -76,6 +79,16 @@ public final class Partition implements StateMachine {
         } else {
             callback.accept(Replies.NOT_LEADER);
         }
+    }
+
+    /**
+     * Like {@link #submit}, if {@code write} can succeed now without waiting or reading a record. Otherwise returns false,
+     * and has no effect. Keeps no reference to {@code write}.
+     */
+    public boolean trySubmit(Key key, SmallWrite write, Consumer<Response> callback) {
+        boolean isSubmitted = isServing() && requireLeader().trySubmit(key, write, callback);
+        requestCount += isSubmitted ? 1 : 0;
+        return isSubmitted;
     }
 
     /** Returns false if {@link #submit} would now refuse a request that releases no lock, without reading its document. */
@@ -240,9 +253,9 @@ public final class Partition implements StateMachine {
     }
 
     @Override
-    public void apply(long index, byte[] payload) {
-        if (payload.length > 0) {
-            applyProposal(index, payload);
+    public void apply(long index, byte[] buffer, int length) {
+        if (length > 0) {
+            applyProposal(index, buffer, length);
             if (!state.getFragments().hasIncompleteEntry() && StreamIdentity.isProposerVerified(state.getHeader())) {
                 log.confirmHistory(index);
             }
@@ -264,8 +277,10 @@ public final class Partition implements StateMachine {
     }
 
     @Override
-    public long findRestoreIndex(byte[] nextPayload) {
-        return leader == null ? state.getFragments().findRestoreIndex(nextPayload) : 0;
+    public long findRestoreIndex(byte[] buffer, int length) {
+        return leader == null && state.getFragments().hasIncompleteEntry()
+                ? state.getFragments().findRestoreIndex(trimPayload(buffer, length))
+                : 0;
     }
 
     @Override
@@ -344,21 +359,39 @@ public final class Partition implements StateMachine {
         snapshots.clearState(onDurable);
     }
 
-    private void applyProposal(long index, byte[] payload) {
-        if (leader != null) {
-            if (state.getFragments().skipPayload(index, payload)) {
-                leader.getState().commitEntry(index, EntryFragments.getEntryBytes(payload));
+    private void applyProposal(long index, byte[] buffer, int length) {
+        if (buffer[0] == EntryCodec.FORMAT) {
+            state.getFragments().clear();
+            if (leader != null) {
+                leader.getState().commitEntry(index, length);
             } else {
-                leader.getState().onFragmentCommitted();
+                applyFollowerEntry(index, buffer, length);
             }
             return;
         }
-        byte[] entry = state.getFragments().assembleEntry(index, payload);
-        if (entry != null) {
-            // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
-            state.getClock().addProcessUptime(log.getRecoveredIndex());
-            state.applyEntry(index, ReleasedEntries.convertEntry(state.getPartition(), entry));
+        // A fragment, or an entry of an earlier release.
+        byte[] payload = trimPayload(buffer, length);
+        if (leader == null) {
+            byte[] entry = state.getFragments().assembleEntry(index, payload);
+            if (entry != null) {
+                entry = ReleasedEntries.convertEntry(state.getPartition(), entry);
+                applyFollowerEntry(index, entry, entry.length);
+            }
+        } else if (state.getFragments().skipPayload(index, payload)) {
+            leader.getState().commitEntry(index, EntryFragments.getEntryBytes(payload));
+        } else {
+            leader.getState().onFragmentCommitted();
         }
+    }
+
+    private void applyFollowerEntry(long index, byte[] buffer, int length) {
+        // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
+        state.getClock().addProcessUptime(log.getRecoveredIndex());
+        state.applyEntry(index, buffer, length);
+    }
+
+    private static byte[] trimPayload(byte[] buffer, int length) {
+        return buffer.length == length ? buffer : Arrays.copyOf(buffer, length);
     }
 
     private boolean isServing() {

@@ -5,6 +5,7 @@ import io.twinsite.model.Key;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.backlog.BodyDiscarder;
 import io.twinsite.partition.conflict.ConflictPurger;
 import io.twinsite.partition.conflict.ConflictWriter;
@@ -69,6 +70,7 @@ final class PartitionLeader {
     private final ShardContext context;
     private final LeaderState state;
     private final Replies replies;
+    private final LocalWriter localWriter;
     private final LockManager locks;
     private final PartitionClock clock;
     private final MergeState merge;
@@ -100,7 +102,7 @@ final class PartitionLeader {
         var branchRenewal = new BranchRenewal(state, identity);
         staleReadGuard = new StaleReadGuard(state, merge, this::submit);
         damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
-        var localWriter = new LocalWriter(
+        localWriter = new LocalWriter(
                 state,
                 documents,
                 clock,
@@ -213,6 +215,32 @@ final class PartitionLeader {
         }
     }
 
+    /** See {@link Partition#trySubmit}. */
+    boolean trySubmit(Key key, SmallWrite write, Consumer<Response> callback) {
+        if (findRecoveryRefusal() != null
+                || findLoadRefusal(/* addsData= */ true) != null
+                || staleReadGuard.isActive()
+                || rangeGuard.isGuarded(key)
+                || locks.isBlocked(key)
+                || !RequestValidator.isKnownValid(write)) {
+            return false;
+        }
+        state.limitEntrySize();
+        try {
+            var written = localWriter.tryApplyWrite(key, write);
+            if (written == null) {
+                return false;
+            }
+            replies.sendResult(callback, written);
+        } catch (DamagedDocumentException _) {
+            return false;
+        } catch (CorruptionException damage) {
+            state.reportDamage(damage);
+            callback.accept(Replies.NOT_LEADER);
+        }
+        return true;
+    }
+
     void acceptLoss(Key key, Consumer<Response> callback) {
         damageGuard.acceptLoss(key, callback);
     }
@@ -256,24 +284,34 @@ final class PartitionLeader {
 
     private Response.@Nullable Failure findRefusal(Request request) {
         var failure = RequestValidator.validateRequest(request);
+        if (failure == null) {
+            failure = findRecoveryRefusal();
+        }
         if (failure != null) {
             return failure;
         }
+        // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
+        if (locks.isReleaseByHolder(request)) {
+            return context.getResourceLimits().checkRelease(locks.estimateReleaseBytes(request));
+        }
+        return findLoadRefusal(request instanceof Request.Write || request instanceof Request.Lock);
+    }
+
+    private Response.@Nullable Failure findRecoveryRefusal() {
         if (merge.isRebuilding()) {
             return REBUILDING;
         }
         if (FirstHandshake.isAwaited(state)) {
             return FirstHandshake.REFUSAL;
         }
-        var resourceLimits = context.getResourceLimits();
-        // Refusing a release would delay the writes in the lock's queue, and could let the holder's token expire.
-        if (locks.isReleaseByHolder(request)) {
-            return resourceLimits.checkRelease(locks.estimateReleaseBytes(request));
-        }
+        return null;
+    }
+
+    private Response.@Nullable Failure findLoadRefusal(boolean addsData) {
         if (state.isRequestLimitReached()) {
             return TOO_MANY_REQUESTS;
         }
-        boolean addsData = request instanceof Request.Write || request instanceof Request.Lock;
+        var resourceLimits = context.getResourceLimits();
         return addsData ? resourceLimits.checkWrite() : resourceLimits.checkRead();
     }
 

@@ -220,7 +220,7 @@ class PartitionTest {
         var partition = east.getPartition();
         partition.onLeadershipLost();
 
-        assertThatThrownBy(() -> partition.apply(2, new byte[] {99, 0}))
+        assertThatThrownBy(() -> partition.apply(2, new byte[] {99, 0}, 2))
                 .isInstanceOf(MalformedDataException.class)
                 .hasMessageContaining("version=99");
     }

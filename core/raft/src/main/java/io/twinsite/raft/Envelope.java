@@ -17,22 +17,22 @@ record Envelope(int groupId, long historyId, long term, Message message) {
     /** Decodes a whole frame body, and throws only {@link io.twinsite.model.MalformedDataException}. */
     static List<Envelope> readAll(ByteReader reader, RaftSettings settings) {
         var envelopes = new ArrayList<Envelope>();
-        readAll(reader, settings, envelopes);
+        readAll(reader, settings, new PayloadPool(0), envelopes);
         return envelopes;
     }
 
     /** Adds the envelopes of a whole frame body to {@code envelopes}. */
-    static void readAll(ByteReader reader, RaftSettings settings, List<Envelope> envelopes) {
+    static void readAll(ByteReader reader, RaftSettings settings, PayloadPool payloads, List<Envelope> envelopes) {
         while (reader.hasRemaining()) {
-            envelopes.add(readFrom(reader, settings));
+            envelopes.add(readFrom(reader, settings, payloads));
         }
     }
 
-    private static Envelope readFrom(ByteReader reader, RaftSettings settings) {
+    private static Envelope readFrom(ByteReader reader, RaftSettings settings, PayloadPool payloads) {
         int groupId = reader.readVarInt();
         settings.validateGroupId(groupId);
         long historyId = reader.readLong();
         long term = reader.readCounter();
-        return new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term));
+        return new Envelope(groupId, historyId, term, MessageCodec.readMessage(reader, term, payloads));
     }
 }

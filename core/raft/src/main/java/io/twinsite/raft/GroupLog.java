@@ -49,7 +49,7 @@ final class GroupLog {
     }
 
     static int getChargedBytes(LogEntry entry) {
-        return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+        return entry.length() + ENTRY_OVERHEAD_BYTES;
     }
 
     long getBaseIndex() {
@@ -146,7 +146,7 @@ final class GroupLog {
             if (entry == null) {
                 unreadableIndex = Math.max(unreadableIndex, index);
             }
-            queue.consumeBudget(entry == null ? 0 : entry.payload().length);
+            queue.consumeBudget(entry == null ? 0 : entry.length());
             return entry;
         } finally {
             queue.endWork();
@@ -207,6 +207,7 @@ final class GroupLog {
         long limit = Math.min(index, durableIndex);
         while (evictedIndex < limit) {
             evictedIndex++;
+            shard.payloads.releaseEntry(getCachedEntry(evictedIndex));
             removeCachedEntry(evictedIndex);
         }
         if (evictedIndex == lastIndex && cache.length > MAX_IDLE_CACHE_CAPACITY) {

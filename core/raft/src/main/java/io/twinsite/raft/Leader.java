@@ -74,10 +74,14 @@ final class Leader {
     }
 
     long appendEntry(int type, byte[] payload) {
+        return appendEntry(type, payload, payload.length);
+    }
+
+    long appendEntry(int type, byte[] buffer, int length) {
         long index = log.getLastIndex() + 1;
-        replica.appendEntry(index, new LogEntry(replica.getTerm(), type, payload));
+        replica.appendEntry(index, new LogEntry(replica.getTerm(), type, buffer, length));
         shard.durability.expediteWrites();
-        shard.rounds.recordDeferredBytes(payload.length);
+        shard.rounds.recordDeferredBytes(length);
         return index;
     }
 

@@ -150,10 +150,10 @@ final class MessageCodec {
     }
 
     /** Reads a message whose sender was in {@code term}. */
-    static Message readMessage(ByteReader reader, long term) {
+    static Message readMessage(ByteReader reader, long term, PayloadPool payloads) {
         int type = reader.readByte();
         return switch (type) {
-            case APPEND -> readAppend(reader, term);
+            case APPEND -> readAppend(reader, term, payloads);
             case APPEND_ACCEPTED -> new AppendAccepted(reader.readCounter(), reader.readBoolean());
             case APPEND_REJECTED -> new AppendRejected(reader.readCounter(), LogPosition.readFrom(reader));
             case COMMIT -> new Commit(reader.readCounter());
@@ -186,7 +186,7 @@ final class MessageCodec {
             case ENTRY_REQUEST -> new Message.EntryRequest(LogPosition.readFrom(reader));
             case ENTRY_COPY -> {
                 LogPosition previous = LogPosition.readFrom(reader);
-                yield new Message.EntryCopy(previous, readEntry(reader, previous.term(), term));
+                yield new Message.EntryCopy(previous, readEntry(reader, previous.term(), term, payloads));
             }
             case RETAINED_LOG -> new Message.RetainedLog(LogPosition.readFrom(reader));
             case RETENTION_QUERY -> new Message.RetentionQuery();
@@ -230,27 +230,32 @@ final class MessageCodec {
     private static void writeEntry(ByteWriter writer, LogEntry entry) {
         writer.writeVarLong(entry.term());
         writer.writeByte(entry.type());
-        writer.writeBytes(entry.payload());
+        writer.writeBytes(entry.buffer(), 0, entry.length());
     }
 
-    private static Append readAppend(ByteReader reader, long term) {
+    private static Append readAppend(ByteReader reader, long term, PayloadPool payloads) {
         long commitIndex = reader.readCounter();
         LogPosition previous = LogPosition.readFrom(reader);
         int entryCount = reader.readCount();
         if (entryCount == 1) {
-            return new Append(previous, commitIndex, List.of(readEntry(reader, previous.term(), term)));
+            return new Append(previous, commitIndex, List.of(readEntry(reader, previous.term(), term, payloads)));
         }
         var entries = new ArrayList<LogEntry>();
         long previousTerm = previous.term();
         while (entries.size() < entryCount) {
-            entries.add(readEntry(reader, previousTerm, term));
+            entries.add(readEntry(reader, previousTerm, term, payloads));
             previousTerm = entries.getLast().term();
         }
         return new Append(previous, commitIndex, entries);
     }
 
-    private static LogEntry readEntry(ByteReader reader, long minTerm, long maxTerm) {
-        var entry = new LogEntry(reader.readCounter(), reader.readByte(), reader.readBytes());
+    private static LogEntry readEntry(ByteReader reader, long minTerm, long maxTerm, PayloadPool payloads) {
+        long term = reader.readCounter();
+        int type = reader.readByte();
+        int length = reader.readCount();
+        byte[] buffer = payloads.takeBuffer(length);
+        System.arraycopy(reader.getBuffer(), reader.skipBytes(length), buffer, 0, length);
+        var entry = new LogEntry(term, type, buffer, length);
         validateEntry(entry, minTerm, maxTerm);
         return entry;
     }

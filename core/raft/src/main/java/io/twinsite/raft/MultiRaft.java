@@ -105,7 +105,7 @@ public final class MultiRaft {
         Peer sender = shard.peers.openPeer(senderId);
         try {
             ByteReader body = sender.openLink(senderShard.index()).fragments.assembleBody(header, reader);
-            Envelope.readAll(body, shard.settings, receivedEnvelopes);
+            Envelope.readAll(body, shard.settings, shard.payloads, receivedEnvelopes);
             if (sender.receiveHeader(senderShard, header)) {
                 deliverEnvelopes(sender);
             }

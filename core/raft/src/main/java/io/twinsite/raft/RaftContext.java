@@ -17,6 +17,9 @@ import java.util.random.RandomGenerator;
 
 /** The services, budgets and time that all groups of a shard share. */
 final class RaftContext implements LinkHost {
+    /** The idle arrays of entries may take this fraction of the size of the entry cache. */
+    private static final int IDLE_PAYLOAD_DIVISOR = 4;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1_000;
 
@@ -43,6 +46,7 @@ final class RaftContext implements LinkHost {
     final ApplyQueue applyQueue;
 
     final Budget cacheBytes;
+    final PayloadPool payloads;
     final Budget snapshotBytes;
     final Budget snapshotExports;
     final Budget snapshotImports;
@@ -99,6 +103,7 @@ final class RaftContext implements LinkHost {
         this.dirtyGroups = new GroupQueue(settings.groupIdLimit());
         this.applyQueue = new ApplyQueue(settings.groupIdLimit());
         this.cacheBytes = new Budget(settings.entryCacheBytes());
+        this.payloads = new PayloadPool(settings.entryCacheBytes() / IDLE_PAYLOAD_DIVISOR);
         this.snapshotBytes = new Budget(getSnapshotBytes(settings.getHeartbeatIntervalMillis()));
         this.snapshotExports = new Budget(settings.maxConcurrentSnapshots());
         this.snapshotImports = new Budget(settings.maxConcurrentSnapshots());

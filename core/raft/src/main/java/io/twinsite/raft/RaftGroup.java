@@ -57,10 +57,15 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     @Override
-    public long propose(byte[] payload) {
+    public byte[] allocatePayload(int length) {
+        return replica.shard.payloads.takeBuffer(length);
+    }
+
+    @Override
+    public long propose(byte[] buffer, int length) {
         Leader acquiredLeader = requireAcquiredLeader();
         // The operation that met the damage may have left half of its effects in the payload.
-        return replica.isDamaged() ? 0 : acquiredLeader.appendEntry(LogEntry.COMMAND, payload);
+        return replica.isDamaged() ? 0 : acquiredLeader.appendEntry(LogEntry.COMMAND, buffer, length);
     }
 
     @Override

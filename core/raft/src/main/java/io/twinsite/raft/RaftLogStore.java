@@ -65,7 +65,7 @@ public interface RaftLogStore {
      */
     default void restoreEntries(int groupId, long committedIndex) {}
 
-    /** Writes {@code entry} at {@code index} in [firstIndex, lastIndex + 1] and discards every later entry. */
+    /** Writes {@code entry} at {@code index} in [firstIndex, lastIndex + 1] and discards every later entry. Keeps no reference to it. */
     void appendEntry(int groupId, long index, LogEntry entry);
 
     /** Discards the entries up to and including {@code index}, whose term is {@code term}. */

@@ -490,7 +490,9 @@ final class Replica {
 
     /** Reads back the applied commands that the state machine needs for {@code nextEntry}, all in one step. */
     private boolean tryRestorePayloads(LogEntry nextEntry, WorkClass workClass) {
-        long firstIndex = nextEntry.type() == LogEntry.COMMAND ? stateMachine.findRestoreIndex(nextEntry.payload()) : 0;
+        long firstIndex = nextEntry.type() == LogEntry.COMMAND
+                ? stateMachine.findRestoreIndex(nextEntry.buffer(), nextEntry.length())
+                : 0;
         if (firstIndex == 0) {
             return true;
         }
@@ -519,7 +521,7 @@ final class Replica {
     private void applyNextEntry(LogEntry entry) {
         appliedIndex++;
         try {
-            stateMachine.apply(appliedIndex, entry.type() == LogEntry.COMMAND ? entry.payload() : NO_PAYLOAD);
+            stateMachine.apply(appliedIndex, entry.buffer(), entry.type() == LogEntry.COMMAND ? entry.length() : 0);
         } catch (RuntimeException failure) {
             confineFailure(failure);
         }

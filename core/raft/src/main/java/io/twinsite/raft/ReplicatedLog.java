@@ -10,7 +10,20 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ReplicatedLog {
     /** Appends {@code payload} and returns its index. Raft's own entries may lie between two proposals. */
-    long propose(byte[] payload);
+    default long propose(byte[] payload) {
+        return propose(payload, payload.length);
+    }
+
+    /**
+     * Like {@link #propose(byte[])}, for the start of an array from {@link #allocatePayload}. The caller may read it until
+     * the entry is applied or the leadership ends.
+     */
+    long propose(byte[] buffer, int length);
+
+    /** Returns an array of at least {@code length} bytes, with arbitrary content. */
+    default byte[] allocatePayload(int length) {
+        return new byte[length];
+    }
 
     /**
      * Returns a query for the outcome of the unapplied proposal at {@code index}. Call this during {@link

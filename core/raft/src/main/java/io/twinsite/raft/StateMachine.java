@@ -11,10 +11,10 @@ public interface StateMachine {
     long getAppliedIndex();
 
     /**
-     * Applies a committed entry. Indexes are consecutive, and Raft's own entries have an empty {@code payload}. On the
-     * leader that proposed it, {@code payload} is the array passed to {@link ReplicatedLog#propose}.
+     * Applies a committed entry. Indexes are consecutive, and Raft's own entries have a {@code length} of 0. The payload
+     * is the start of {@code buffer}, which may be reused after the call unless it has exactly that length.
      */
-    void apply(long index, byte[] payload);
+    void apply(long index, byte[] buffer, int length);
 
     /**
      * Returns false while the next entry must wait for memory. Raft asks again at each tick.
@@ -26,10 +26,10 @@ public interface StateMachine {
     }
 
     /**
-     * Returns 0, or the index from which {@link #restorePayloads} must precede the {@link #apply} of {@code nextPayload}.
+     * Returns 0, or the index from which {@link #restorePayloads} must precede the {@link #apply} of the payload in {@code buffer}.
      * That index must exceed {@link #getAppliedIndex}.
      */
-    default long findRestoreIndex(byte[] nextPayload) {
+    default long findRestoreIndex(byte[] buffer, int length) {
         return 0;
     }
 

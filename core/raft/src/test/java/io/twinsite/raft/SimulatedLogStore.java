@@ -149,7 +149,8 @@ final class SimulatedLogStore implements RaftLogStore {
     }
 
     @Override
-    public void appendEntry(int groupId, long index, LogEntry entry) {
+    public void appendEntry(int groupId, long index, LogEntry cachedEntry) {
+        var entry = new LogEntry(cachedEntry.term(), cachedEntry.type(), cachedEntry.payload());
         long storeOffset = (long) writes.size() * BYTES_PER_WRITE;
         addWrite(groupId, image -> {
             image.storeOffsets.put(entry, storeOffset);

@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +144,8 @@ final class SimulatedStateMachine implements StateMachine {
     }
 
     @Override
-    public void apply(long index, byte[] payload) {
+    public void apply(long index, byte[] buffer, int length) {
+        byte[] payload = Arrays.copyOf(buffer, length);
         requireContract(!isImporting && index == values.size() + 1L, "entries are applied consecutively");
         values.add(payload.length == 0 ? 0 : new ByteReader(payload).readLong());
         requireContract(

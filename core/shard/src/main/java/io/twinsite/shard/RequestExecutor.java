@@ -8,6 +8,7 @@ import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.shard.ShardContext;
@@ -18,6 +19,7 @@ import io.twinsite.shard.admission.AdmissionController;
 import io.twinsite.shard.admission.RequestCallback;
 import io.twinsite.shard.space.SpaceAdmission;
 import io.twinsite.storage.DocumentTable;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,30 @@ final class RequestExecutor implements AdmissionController.Host {
         } finally {
             workQueue.endWork();
         }
+    }
+
+    @Override
+    public boolean trySubmitWrite(Key key, SmallWrite write, Consumer<Response> callback) {
+        int partitionIndex = key.getPartition(partitions.length);
+        Partition partition = partitions[partitionIndex];
+        boolean isSubmitted = partition != null
+                && partition.isLeader()
+                && spaceAdmission.canAdmitData(partitionIndex)
+                && partition.trySubmit(key, write, callback);
+        if (isSubmitted && callback instanceof RequestCallback followed) {
+            followed.onExecutedOnArrival();
+        }
+        return isSubmitted;
+    }
+
+    @Override
+    public boolean hasActiveRequests() {
+        return context.getResourceLimits().hasActiveRequests();
+    }
+
+    @Override
+    public long loadIndexSlots(Key key) {
+        return findPartition(key) == null ? 0 : getDocuments(key).loadIndexSlots(key);
     }
 
     @Override
@@ -193,6 +219,15 @@ final class RequestExecutor implements AdmissionController.Host {
         // An import reads the user attributes if they may exceed the size limit together with the local ones.
         return edit.body() != null
                 || getDocuments(write.key()).estimateSizeBytes(write.key()) > Limits.MAX_ATTRIBUTE_BYTES / 4 * 3
-                || !edit.edits().stream().map(AttributeEdit::path).allMatch(Attributes::isLocalName);
+                || !hasOnlyLocalPaths(edit.edits());
+    }
+
+    private static boolean hasOnlyLocalPaths(List<AttributeEdit> edits) {
+        for (int index = 0; index < edits.size(); index++) {
+            if (!Attributes.isLocalName(edits.get(index).path())) {
+                return false;
+            }
+        }
+        return true;
     }
 }

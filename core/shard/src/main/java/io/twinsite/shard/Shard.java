@@ -25,6 +25,7 @@ import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.shard.admission.AdmissionController;
+import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.shard.clock.ClockExchange;
 import io.twinsite.shard.clock.RemoteClockProber;
 import io.twinsite.shard.clock.SiteClock;
@@ -219,6 +220,11 @@ public final class Shard implements AutoCloseable {
     /** Executes a request for a key of this shard. {@code callback} runs once, possibly during this call. */
     public void submitRequest(Request request, Consumer<Response> callback) {
         admission.submitRequest(request, callback);
+    }
+
+    /** Like {@link #submitRequest} for each request. Keeps no reference to {@code batch}. */
+    public void submitBatch(RequestBatch batch) {
+        admission.submitBatch(batch);
     }
 
     /**

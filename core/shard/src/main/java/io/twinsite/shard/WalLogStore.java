@@ -63,7 +63,7 @@ final class WalLogStore implements RaftLogStore {
 
     @Override
     public void appendEntry(int groupId, long index, LogEntry entry) {
-        log.appendEntry(groupId, index, entry.term(), entry.type(), entry.payload());
+        log.appendEntry(groupId, index, entry.term(), entry.type(), entry.buffer(), entry.length());
     }
 
     @Override

@@ -26,6 +26,11 @@ public interface DocumentTable {
         return null;
     }
 
+    /** Loads the index slots of {@code key} into the processor's cache, and returns an arbitrary value. */
+    default long loadIndexSlots(Key key) {
+        return 0;
+    }
+
     /** Returns true only if {@code key} has no local attribute other than {@code name}. Reads no record. */
     default boolean isOnlyLocalAttribute(Key key, String name) {
         return false;

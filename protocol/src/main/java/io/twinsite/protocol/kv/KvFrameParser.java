@@ -19,6 +19,14 @@ public final class KvFrameParser {
     /** Receives the frames of one connection. */
     @FunctionalInterface
     public interface Listener {
+        /**
+         * Offers the next frame in place. {@code input} holds at least its header. Returns true after consuming the whole
+         * frame, and false after consuming nothing.
+         */
+        default boolean tryConsumeFrame(ByteBuf input) {
+            return false;
+        }
+
         /** Returns whether to read the body that follows {@code header}. Otherwise the parser skips the frame. */
         default boolean admitFrame(KvHeader header) {
             return true;
@@ -59,7 +67,9 @@ public final class KvFrameParser {
 
     private void readHeader(ByteBuf input) {
         if (!partialHeader.isReadable() && input.isReadable(KvHeader.SIZE_BYTES)) {
-            startFrame(KvHeader.readFrom(input));
+            if (!listener.tryConsumeFrame(input)) {
+                startFrame(KvHeader.readFrom(input));
+            }
             return;
         }
         partialHeader.writeBytes(input, Math.min(partialHeader.writableBytes(), input.readableBytes()));

@@ -40,6 +40,9 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
     public static final int MAX_SPEC_COUNT = 16;
     public static final int MAX_PATH_BYTES = 1024;
 
+    /** In a mutation, the operation, the flags and two lengths precede a path and its value. */
+    public static final int MUTATION_PREFIX_BYTES = 2 * Integer.BYTES;
+
     private static final int TYPICAL_SPEC_COUNT = 3;
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
@@ -69,6 +72,19 @@ public record PathSpec(int operation, int flags, String path, byte[] value) {
             specs.add(readSpec(opcode, encoded, reader));
         } while (reader.hasRemaining());
         return specs;
+    }
+
+    /** Returns the length of the path if the range is one upsert of an attribute without a macro, and otherwise -1. */
+    public static int findAttributeUpsertPathBytes(byte[] encoded, int offset, int length) {
+        if (length < MUTATION_PREFIX_BYTES) {
+            return -1;
+        }
+        var reader = new ByteReader(encoded, offset, length);
+        int prefix = reader.readInt();
+        int pathLength = prefix & 0xFFFF;
+        int valueLength = reader.readInt();
+        boolean isUpsert = (prefix >>> 16 & ~FLAG_CREATE_PARENTS) == (UPSERT << 8 | FLAG_ATTRIBUTE);
+        return isUpsert && valueLength >= 0 && valueLength == reader.getRemainingBytes() - pathLength ? pathLength : -1;
     }
 
     private static PathSpec readSpec(int opcode, byte[] encoded, ByteReader reader) {

@@ -48,11 +48,19 @@ public final class BufferBudget {
 
         /** Reserves {@code byteCount} bytes unless that exceeds a limit, and returns whether it did. */
         public boolean tryReserve(long byteCount) {
+            if (reserveIfAvailable(byteCount)) {
+                return true;
+            }
+            REFUSAL_COUNT.increment();
+            return false;
+        }
+
+        /** Like {@link #tryReserve}, but a failure does not count as a refusal. */
+        public boolean reserveIfAvailable(long byteCount) {
             if (addUsage(byteCount)) {
                 return true;
             }
             releaseBytes(byteCount);
-            REFUSAL_COUNT.increment();
             return false;
         }
 

@@ -3,22 +3,23 @@ package io.twinsite.server.kv;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
-import io.twinsite.partition.api.Request;
-import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
+import io.twinsite.shard.admission.RequestBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /** What the KV port needs from its node. Thread-safe. */
 interface KvBackend {
     int getPartitionCount();
 
-    EventExecutor getShardExecutor(int partition);
+    /** Partition {@code p} belongs to shard {@code p % shardCount}. */
+    int getShardCount();
 
-    /** Called on the executor of the request's partition. */
-    void submitRequest(Request request, Consumer<Response> callback);
+    EventExecutor getShardExecutor(int shardIndex);
+
+    /** Called on the executor of the shard. Keeps no reference to {@code batch}. */
+    void submitBatch(int shardIndex, RequestBatch batch);
 
     /** Returns the executor that parses large bodies for lookups. */
     Executor getLookupExecutor();

@@ -34,6 +34,7 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     private final ClusterMapCache maps;
     private final Set<KvConnection> connections = ConcurrentHashMap.newKeySet();
     private final Map<EventExecutor, ClusterMapBroadcaster> broadcastersByLoop = new ConcurrentHashMap<>();
+    private final Map<EventExecutor, RequestBatcher> batchers = new ConcurrentHashMap<>();
     private final ConnectionLimiter connectionLimiter;
 
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
@@ -75,8 +76,10 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         if (tlsContext != null) {
             channel.pipeline().addLast(TlsHandshakes.createHandler(tlsContext, channel));
         }
+        var batcher =
+                batchers.computeIfAbsent(channel.eventLoop(), eventLoop -> new RequestBatcher(backend, eventLoop));
         var connection = new KvConnection(
-                channel, new KvSession(authenticator, tlsContext != null), backend, maps, budget, permit);
+                channel, new KvSession(authenticator, tlsContext != null), backend, maps, batcher, budget, permit);
         channel.pipeline().addLast(connection);
         connections.add(connection);
         var broadcaster = broadcastersByLoop.computeIfAbsent(channel.eventLoop(), ClusterMapBroadcaster::new);

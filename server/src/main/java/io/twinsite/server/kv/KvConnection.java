@@ -41,6 +41,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private final ResponseWriter writer;
     private final ClusterMapNotifier notifier;
     private final RequestDispatcher dispatcher;
+    private final SmallWriteDecoder smallWriteDecoder;
     private final KvFrameParser parser = new KvFrameParser(this);
     private final StallDetector handshakeDetector = new StallDetector();
     private final StallDetector inputDetector = new StallDetector();
@@ -55,6 +56,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             KvSession session,
             KvBackend backend,
             ClusterMapCache maps,
+            RequestBatcher batcher,
             BufferBudget budget,
             ConnectionLimiter.Permit permit) {
         this.permit = permit;
@@ -63,7 +65,8 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         account = budget.openAccount();
         writer = new ResponseWriter(channel, account);
         notifier = new ClusterMapNotifier(channel, session, maps, writer);
-        dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier);
+        dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier, session, batcher);
+        smallWriteDecoder = new SmallWriteDecoder(dispatcher, backend.getPartitionCount());
     }
 
     boolean hasUnsentResponses() {
@@ -92,6 +95,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         if (corrupt) {
             return;
         }
+        dispatcher.recordRead();
         try {
             parser.parseBytes(input);
         } catch (MalformedDataException e) {
@@ -129,6 +133,15 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             LOGGER.error("KV connection failed: client={}", channel.remoteAddress(), cause);
         }
         closeChannel();
+    }
+
+    @Override
+    public boolean tryConsumeFrame(ByteBuf input) {
+        return session.isAuthenticated()
+                && session.isBucketSelected()
+                && !notifier.isRedirectDue()
+                && channel.isOpen()
+                && smallWriteDecoder.tryConsumeFrame(input, session.requirePrincipal());
     }
 
     @Override
@@ -221,8 +234,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             return;
         }
         RequestDecoder.Command command = RequestDecoder.decodeCommand(frame, principal);
-        var encoder = ResponseEncoder.createEncoder(reply, command.request(), command.lookup(), session);
-        dispatcher.dispatchRequest(frame, command.request(), encoder);
+        dispatcher.dispatchRequest(frame, command.request(), command.lookup());
     }
 
     private void sendError(ReplyFactory reply, int status, RuntimeException cause) {

@@ -42,7 +42,7 @@ final class KvSession {
     private @Nullable ScramServer scramExchange;
     private @Nullable Principal principal;
     private boolean bucketSelected;
-    private boolean isJavaSdk;
+    private ResponseOptions responseOptions = ResponseOptions.DEFAULTS;
 
     KvSession(Authenticator authenticator, boolean tls) {
         this.authenticator = authenticator;
@@ -53,8 +53,13 @@ final class KvSession {
         return switch (request.opcode()) {
             case KvOpcode.NOOP -> reply.createResponse(KvStatus.SUCCESS);
             case KvOpcode.HELLO -> {
-                isJavaSdk = SpringDataCas.isJavaSdk(request.key());
-                yield reply.createResponse(KvStatus.SUCCESS, negotiateFeatures(request.value()));
+                byte[] acceptedFeatures = negotiateFeatures(request.value());
+                responseOptions = new ResponseOptions(
+                        hasFeature(KvFeature.VERSION_VECTORS),
+                        hasFeature(KvFeature.MUTATION_TOKENS),
+                        hasFeature(KvFeature.EXTENDED_ERRORS),
+                        SpringDataCas.isJavaSdk(request.key()));
+                yield reply.createResponse(KvStatus.SUCCESS, acceptedFeatures);
             }
             case KvOpcode.GET_ERROR_MAP -> reply.createJsonResponse(KvStatus.SUCCESS, ErrorMap.JSON);
             case KvOpcode.SASL_LIST_MECHANISMS ->
@@ -76,8 +81,8 @@ final class KvSession {
         return features.get(feature);
     }
 
-    boolean isJavaSdk() {
-        return isJavaSdk;
+    ResponseOptions getResponseOptions() {
+        return responseOptions;
     }
 
     boolean isAuthenticated() {

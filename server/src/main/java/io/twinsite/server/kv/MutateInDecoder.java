@@ -27,7 +27,7 @@ final class MutateInDecoder {
 
     static Request decodeMutation(KvFrame frame, Key key, Principal principal) {
         Condition storeCondition = decodeExtras(frame.extras());
-        Condition condition = RequestDecoder.selectCondition(frame, storeCondition);
+        Condition condition = RequestDecoder.selectCondition(frame.cas(), storeCondition);
         List<PathSpec> specs = PathSpec.decodeSpecs(KvOpcode.MUTATE_IN, frame.value());
         TransactionGuard.validateMutation(key, specs);
         boolean importOnly = !principal.hasPermission(Permission.WRITE);

@@ -3,8 +3,6 @@ package io.twinsite.server.kv;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
-import io.twinsite.partition.api.Request;
-import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;
@@ -12,6 +10,7 @@ import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.shard.routing.LeaderDirectory.LeaderMap;
 import java.time.Duration;
 import java.util.Arrays;
@@ -21,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 
 /** Connects the KV port to a running node. */
 record NodeBackend(
@@ -48,13 +46,18 @@ record NodeBackend(
     }
 
     @Override
-    public EventExecutor getShardExecutor(int partition) {
-        return shardLoops.get(partition % shardLoops.size());
+    public int getShardCount() {
+        return shardLoops.size();
     }
 
     @Override
-    public void submitRequest(Request request, Consumer<Response> callback) {
-        services.shards().submitRequest(request, callback);
+    public EventExecutor getShardExecutor(int shardIndex) {
+        return shardLoops.get(shardIndex);
+    }
+
+    @Override
+    public void submitBatch(int shardIndex, RequestBatch batch) {
+        services.shards().submitBatch(shardIndex, batch);
     }
 
     @Override

@@ -20,6 +20,9 @@ final class RequestDecoder {
     /** A store request, with the paths to extract from its response if the command is a lookup. */
     record Command(Request request, @Nullable PathLookup lookup) {}
 
+    static final int PUT_EXTRAS_BYTES = 2 * Integer.BYTES;
+    static final int NO_EXPIRY = 0;
+
     private static final int DEFAULT_LOCK_SECONDS = 15;
 
     /** The expiry with which an increment or a decrement requires an existing document. */
@@ -52,7 +55,7 @@ final class RequestDecoder {
     }
 
     static void requireNoExpiry(int expiry) {
-        if (expiry != 0) {
+        if (expiry != NO_EXPIRY) {
             throw new RefusedException(
                     KvStatus.NOT_SUPPORTED,
                     "document expiry (TTL) is not supported: expiry=" + Integer.toUnsignedString(expiry));
@@ -70,10 +73,11 @@ final class RequestDecoder {
     }
 
     private static Request decodeRequest(KvFrame frame, Key key, Principal principal) {
+        Condition putCondition = findPutCondition(frame.opcode());
+        if (putCondition != null) {
+            return decodePut(frame, key, putCondition);
+        }
         return switch (frame.opcode()) {
-            case KvOpcode.UPSERT -> decodePut(frame, key, Condition.NONE);
-            case KvOpcode.INSERT -> decodePut(frame, key, Condition.ABSENT);
-            case KvOpcode.REPLACE -> decodePut(frame, key, Condition.EXISTS);
             case KvOpcode.MUTATE_IN -> MutateInDecoder.decodeMutation(frame, key, principal);
             case KvOpcode.INCREMENT, KvOpcode.DECREMENT -> decodeIncrement(frame, key);
             case KvOpcode.GET_AND_LOCK -> decodeLock(frame, key);
@@ -87,7 +91,7 @@ final class RequestDecoder {
             }
             case KvOpcode.REMOVE -> {
                 requireOnlyExtras(frame, 0);
-                yield new Request.Write(key, new Update.Delete(), selectCondition(frame, Condition.EXISTS));
+                yield new Request.Write(key, new Update.Delete(), selectCondition(frame.cas(), Condition.EXISTS));
             }
             case KvOpcode.UNLOCK -> {
                 requireOnlyExtras(frame, 0);
@@ -97,24 +101,44 @@ final class RequestDecoder {
         };
     }
 
-    /** Returns the frame's CAS as a condition, or {@code conditionWithoutCas} if it has none. */
-    static Condition selectCondition(KvFrame frame, Condition conditionWithoutCas) {
-        if (frame.cas() == 0) {
+    /** Returns the condition of a put without a CAS, or null if {@code opcode} is no put. */
+    static @Nullable Condition findPutCondition(int opcode) {
+        return switch (opcode) {
+            case KvOpcode.UPSERT -> Condition.NONE;
+            case KvOpcode.INSERT -> Condition.ABSENT;
+            case KvOpcode.REPLACE -> Condition.EXISTS;
+            default -> null;
+        };
+    }
+
+    /** Returns a frame's CAS as a condition, or {@code conditionWithoutCas} if it has none. */
+    static Condition selectCondition(long cas, Condition conditionWithoutCas) {
+        if (cas == 0) {
             return conditionWithoutCas;
         }
         if (conditionWithoutCas.kind() == Condition.Kind.ABSENT) {
-            throw new MalformedDataException("an insert must have no CAS: cas=" + Long.toUnsignedString(frame.cas()));
+            throw new MalformedDataException("an insert must have no CAS: cas=" + Long.toUnsignedString(cas));
         }
-        return Condition.ofCas(SpringDataCas.decodeCas(frame.cas()));
+        return Condition.ofCas(SpringDataCas.decodeCas(cas));
+    }
+
+    static boolean isDatatypeSupported(int datatype) {
+        return datatype <= KvFrame.DATATYPE_JSON;
+    }
+
+    // Every write is durable on a majority, which satisfies any requested durability level.
+    static boolean isFramingSupported(byte firstByte, int framingBytes) {
+        boolean isDurability = firstByte == DURABILITY_ITEM || firstByte == DURABILITY_WITH_TIMEOUT_ITEM;
+        return isDurability && framingBytes == 1 + (firstByte & ITEM_LENGTH_MASK);
     }
 
     private static Request decodePut(KvFrame frame, Key key, Condition conditionWithoutCas) {
-        requireLength("extras_bytes", frame.extras(), 2 * Integer.BYTES);
+        requireLength("extras_bytes", frame.extras(), PUT_EXTRAS_BYTES);
         var extras = new ByteReader(frame.extras());
         int flags = extras.readInt();
         requireNoExpiry(extras.readInt());
         return new Request.Write(
-                key, new Update.Put(flags, frame.value()), selectCondition(frame, conditionWithoutCas));
+                key, new Update.Put(flags, frame.value()), selectCondition(frame.cas(), conditionWithoutCas));
     }
 
     private static Request decodeIncrement(KvFrame frame, Key key) {
@@ -124,10 +148,10 @@ final class RequestDecoder {
                 new Update.Increment(extras.readLong(), frame.opcode() == KvOpcode.DECREMENT, extras.readLong());
         int expiry = extras.readInt();
         if (expiry == EXPIRY_WITHOUT_CREATION) {
-            return new Request.Write(key, increment, selectCondition(frame, Condition.EXISTS));
+            return new Request.Write(key, increment, selectCondition(frame.cas(), Condition.EXISTS));
         }
         requireNoExpiry(expiry);
-        return new Request.Write(key, increment, selectCondition(frame, Condition.NONE));
+        return new Request.Write(key, increment, selectCondition(frame.cas(), Condition.NONE));
     }
 
     private static Request decodeLock(KvFrame frame, Key key) {
@@ -136,18 +160,13 @@ final class RequestDecoder {
         return new Request.Lock(key, SECONDS.toMillis(seconds == 0 ? DEFAULT_LOCK_SECONDS : seconds));
     }
 
-    // Every write is durable on a majority, which satisfies any requested durability level.
     private static void validateOptions(KvFrame frame) {
-        if (frame.datatype() > KvFrame.DATATYPE_JSON) {
+        if (!isDatatypeSupported(frame.datatype())) {
             throw new RefusedException(
                     KvStatus.NOT_SUPPORTED, "datatype must be raw or JSON: datatype=" + frame.datatype());
         }
         byte[] framing = frame.framing();
-        if (framing.length == 0) {
-            return;
-        }
-        boolean durability = framing[0] == DURABILITY_ITEM || framing[0] == DURABILITY_WITH_TIMEOUT_ITEM;
-        if (!durability || framing.length != 1 + (framing[0] & ITEM_LENGTH_MASK)) {
+        if (framing.length > 0 && !isFramingSupported(framing[0], framing.length)) {
             throw new RefusedException(
                     KvStatus.NOT_SUPPORTED,
                     "framing may hold only a durability requirement: first_byte=0x%02x, framing_bytes=%d"

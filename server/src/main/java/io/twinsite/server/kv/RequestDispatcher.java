@@ -1,7 +1,6 @@
 package io.twinsite.server.kv;
 
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ErrorCode;
@@ -11,90 +10,111 @@ import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.shard.TimedCallback;
+import io.twinsite.shard.admission.RequestBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Carries one connection's document commands to their shards, and the responses back. */
 final class RequestDispatcher {
-    /** What a request holds while it waits for its response. By then the store accounts for its body. */
-    private static final int PENDING_REQUEST_BYTES = 128;
-
     private final KvBackend backend;
     private final Channel channel;
     private final BufferBudget.Account account;
     private final ResponseWriter writer;
     private final ClusterMapNotifier notifier;
+    private final KvSession session;
+    private final RequestBatcher batcher;
+    private long readNanos;
 
     RequestDispatcher(
             KvBackend backend,
             Channel channel,
             BufferBudget.Account account,
             ResponseWriter writer,
-            ClusterMapNotifier notifier) {
+            ClusterMapNotifier notifier,
+            KvSession session,
+            RequestBatcher batcher) {
         this.backend = backend;
         this.channel = channel;
         this.account = account;
         this.writer = writer;
         this.notifier = notifier;
+        this.session = session;
+        this.batcher = batcher;
     }
 
-    void dispatchRequest(KvFrame frame, Request request, ResponseEncoder encoder) {
+    /** Starts the timing of the commands in the bytes that were just read. */
+    void recordRead() {
+        readNanos = System.nanoTime();
+    }
+
+    long getReadNanos() {
+        return readNanos;
+    }
+
+    ResponseOptions getResponseOptions() {
+        return session.getResponseOptions();
+    }
+
+    BufferBudget.Account getAccount() {
+        return account;
+    }
+
+    /** See {@link RequestBatcher#getOpenBatch}. */
+    RequestBatch getOpenBatch(int partition) {
+        return batcher.getOpenBatch(partition);
+    }
+
+    /** May be called from any thread. */
+    boolean isClosed() {
+        return !channel.isActive();
+    }
+
+    void dispatchRequest(KvFrame frame, Request request, @Nullable PathLookup lookup) {
         int partition = request.key().getPartition(backend.getPartitionCount());
         if (frame.partitionOrStatus() != partition) {
             throw new MalformedDataException("partition does not match the key: partition=%d, expected=%d"
                     .formatted(frame.partitionOrStatus(), partition));
         }
-        Long verdictTimestamp =
-                encoder.lookup() == null ? null : encoder.lookup().findVerdictTimestamp();
+        Long verdictTimestamp = lookup == null ? null : lookup.findVerdictTimestamp();
         if (verdictTimestamp != null) {
-            ReplyFactory reply = encoder.reply();
+            var reply = new ReplyFactory(frame.opcode(), frame.opaque());
             sendWhenComplete(
                     reply,
-                    PENDING_REQUEST_BYTES,
+                    KvCall.PENDING_BYTES,
                     () -> backend.findVerdict(request.key(), verdictTimestamp)
                             .thenApply(verdict -> PathLookup.createVerdictResponse(reply, verdict)));
             return;
         }
-        int pendingBytes = PENDING_REQUEST_BYTES + (encoder.lookup() == null ? 0 : frame.value().length);
-        account.reserveBytes(pendingBytes);
-        var callback = new TimedCallback(request) {
-            @Override
-            public boolean isAbandoned() {
-                return !channel.isActive();
-            }
-
-            @Override
-            protected void handleResponse(Response response) {
-                account.releaseBytes(pendingBytes);
-                try {
-                    sendResponse(encoder, response);
-                } catch (RuntimeException e) {
-                    // The caller is the partition's state machine, which one client's response must not interrupt.
-                    channel.pipeline().fireExceptionCaught(e);
-                }
-            }
-        };
-
-        EventExecutor shardExecutor = backend.getShardExecutor(partition);
-        if (shardExecutor.inEventLoop()) {
-            backend.submitRequest(request, callback);
-            return;
-        }
-        int queuedBytes = frame.getSizeBytes();
-        account.reserveBytes(queuedBytes);
-        shardExecutor.execute(() -> {
-            account.releaseBytes(queuedBytes);
-            backend.submitRequest(request, callback);
-        });
+        var call = new KvCall(
+                this, TimedCallback.selectStage(request), frame.opcode(), frame.opaque(), frame.getSizeBytes());
+        call.setLookup(lookup);
+        call.setHasZeroToken(ResponseEncoder.namesOnlyLocalAttributes(request));
+        account.reserveBytes((long) frame.getSizeBytes() + call.getPendingBytes());
+        getOpenBatch(partition).addRequest(request, call);
     }
 
     /** Runs on the shard's thread. */
+    void completeCall(KvCall call, Response response) {
+        try {
+            if (response instanceof Response.Written) {
+                writer.sendWritten(call);
+            } else {
+                account.releaseBytes(call.getPendingBytes());
+                sendResponse(call.createEncoder(), response);
+            }
+        } catch (RuntimeException e) {
+            // The caller is the partition's state machine, which one client's response must not interrupt.
+            channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+
     private void sendResponse(ResponseEncoder encoder, Response response) {
         ReplyFactory reply = encoder.reply();
         if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
-            account.reserveBytes(PENDING_REQUEST_BYTES);
+            account.reserveBytes(KvCall.PENDING_BYTES);
             channel.eventLoop().execute(() -> {
-                account.releaseBytes(PENDING_REQUEST_BYTES);
+                account.releaseBytes(KvCall.PENDING_BYTES);
                 writer.sendFrame(notifier.createRedirect(reply));
             });
             return;

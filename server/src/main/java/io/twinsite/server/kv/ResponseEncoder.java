@@ -2,6 +2,7 @@ package io.twinsite.server.kv;
 
 import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 
+import io.netty.buffer.Unpooled;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Document;
@@ -11,7 +12,6 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Counted.Counter;
 import io.twinsite.partition.api.Update;
-import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
@@ -25,46 +25,20 @@ import org.jspecify.annotations.Nullable;
  * Translates the store's response to one command into a frame.
  *
  * @param lookup the paths to extract, if the command is a lookup
- * @param includeVector whether the client negotiated {@link KvFeature#VERSION_VECTORS}
- * @param includeToken whether the client negotiated {@link KvFeature#MUTATION_TOKENS}
  * @param hasZeroToken whether the command names only local attributes
- * @param hasExtendedErrors whether the client negotiated {@link KvFeature#EXTENDED_ERRORS}
  */
-record ResponseEncoder(
-        ReplyFactory reply,
-        @Nullable PathLookup lookup,
-        boolean includeVector,
-        boolean includeToken,
-        boolean hasZeroToken,
-        boolean hasExtendedErrors,
-        boolean isJavaSdk) {
+record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, ResponseOptions options, boolean hasZeroToken) {
     private static final int METADATA_EXTRAS_BYTES = 21;
     private static final int NO_EXPIRY = 0;
-    private static final int VECTOR_BYTES = 2 * Long.BYTES;
-    private static final byte[] ZERO_TOKEN = new byte[2 * Long.BYTES];
 
-    static ResponseEncoder createEncoder(
-            ReplyFactory reply, Request request, @Nullable PathLookup lookup, KvSession session) {
-        boolean includeToken = session.hasFeature(KvFeature.MUTATION_TOKENS);
-        boolean hasZeroToken = includeToken && namesOnlyLocalAttributes(request);
-        return new ResponseEncoder(
-                reply,
-                lookup,
-                session.hasFeature(KvFeature.VERSION_VECTORS),
-                includeToken,
-                hasZeroToken,
-                session.hasFeature(KvFeature.EXTENDED_ERRORS),
-                session.isJavaSdk());
-    }
-
+    /** {@link KvCall} encodes a {@link Response.Written}. */
     KvFrame encodeResponse(Response response) {
         return switch (response) {
-            case Response.Written written -> encodeWritten(written, NO_BYTES);
-            case Response.Counted counted -> encodeWritten(counted.written(), encodeCounters(counted.counters()));
+            case Response.Counted counted -> encodeCounted(counted);
             case Response.Found found ->
                 lookup == null
                         ? encodeFound(found)
-                        : lookup.createResponse(reply, found, selectVisibleCas(found), isJavaSdk);
+                        : lookup.createResponse(reply, found, selectVisibleCas(found), options.isJavaSdk());
             case Response.Failure failure -> encodeFailure(failure);
             case Response.LockGranted lock -> encodeDocument(lock.document(), lock.token());
             case Response.Unlocked _ -> reply.createResponse(KvStatus.SUCCESS);
@@ -73,7 +47,7 @@ record ResponseEncoder(
     }
 
     // The request is not yet validated, so its paths are not parsed.
-    private static boolean namesOnlyLocalAttributes(Request request) {
+    static boolean namesOnlyLocalAttributes(Request request) {
         if (!(request instanceof Request.Write write && write.update() instanceof Update.Edit edit)) {
             return false;
         }
@@ -85,22 +59,12 @@ record ResponseEncoder(
         return edit.body() == null;
     }
 
-    private KvFrame encodeWritten(Response.Written written, byte[] value) {
-        long timestamp =
-                hasZeroToken || written.imported() ? 0 : written.version().timestamp();
-        if (includeToken && !includeVector && timestamp == written.cas()) {
-            return KvFrame.createCasTokenResponse(reply.opcode(), reply.opaque(), written.cas(), value);
-        }
-        byte[] extras = appendVector(includeToken ? encodeToken(timestamp) : NO_BYTES, written.vector());
-        return reply.createResponse(KvStatus.SUCCESS, written.cas(), extras, value);
-    }
-
-    private static byte[] encodeToken(long timestamp) {
-        return timestamp == 0
-                ? ZERO_TOKEN
-                : ByteBuffer.allocate(ZERO_TOKEN.length)
-                        .putLong(Long.BYTES, timestamp)
-                        .array();
+    private KvFrame encodeCounted(Response.Counted counted) {
+        byte[] extras = new byte[options.getWriteExtrasBytes()];
+        options.writeExtras(
+                counted.written(), hasZeroToken, Unpooled.wrappedBuffer(extras).clear());
+        return reply.createResponse(
+                KvStatus.SUCCESS, counted.written().cas(), extras, encodeCounters(counted.counters()));
     }
 
     private byte[] encodeCounters(List<Counter> counters) {
@@ -133,13 +97,13 @@ record ResponseEncoder(
         if (document.metadata().deleted()) {
             byte[] extras = appendVector(NO_BYTES, document.metadata().vector());
             return reply.createResponse(
-                    KvStatus.NOT_FOUND, includeVector ? found.getVisibleCas() : 0, extras, NO_BYTES);
+                    KvStatus.NOT_FOUND, options.includeVector() ? found.getVisibleCas() : 0, extras, NO_BYTES);
         }
         return encodeDocument(document, selectVisibleCas(found));
     }
 
     private long selectVisibleCas(Response.Found found) {
-        return isJavaSdk ? SpringDataCas.selectVisibleCas(found) : found.getVisibleCas();
+        return options.isJavaSdk() ? SpringDataCas.selectVisibleCas(found) : found.getVisibleCas();
     }
 
     private KvFrame encodeDocument(Document document, long cas) {
@@ -152,10 +116,10 @@ record ResponseEncoder(
     }
 
     private byte[] appendVector(byte[] extras, VersionVector vector) {
-        if (!includeVector) {
+        if (!options.includeVector()) {
             return extras;
         }
-        return ByteBuffer.allocate(extras.length + VECTOR_BYTES)
+        return ByteBuffer.allocate(extras.length + ResponseOptions.VECTOR_BYTES)
                 .put(extras)
                 .putLong(vector.east())
                 .putLong(vector.west())
@@ -163,7 +127,7 @@ record ResponseEncoder(
     }
 
     private KvFrame encodeFailure(Response.Failure failure) {
-        int status = failure.code() == ErrorCode.DATA_LOST && hasExtendedErrors
+        int status = failure.code() == ErrorCode.DATA_LOST && options.hasExtendedErrors()
                 ? KvStatus.DATA_LOST
                 : getStatus(failure.code());
         // The protocol numbers all statuses of single paths from PATH_NOT_FOUND upward.

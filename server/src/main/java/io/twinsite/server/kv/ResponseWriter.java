@@ -3,6 +3,7 @@ package io.twinsite.server.kv;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.twinsite.protocol.kv.KvFrame;
+import io.twinsite.protocol.kv.OutgoingFrame;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.peer.Sockets;
 import java.util.ArrayList;
@@ -30,12 +31,12 @@ final class ResponseWriter {
     private final BufferBudget.Account account;
 
     // Bounded by the account: every queued frame is charged to it until the socket has taken its bytes.
-    private final Queue<KvFrame> queue = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH);
+    private final Queue<OutgoingFrame> queue = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH);
 
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicLong unflushedUncheckedBytes = new AtomicLong();
     private final Runnable flushTask = this::flushFrames;
-    private final List<KvFrame> batch = new ArrayList<>();
+    private final List<OutgoingFrame> batch = new ArrayList<>();
     private long startedBatchCount;
     private long completedBatchCount;
     private boolean isWritingSlices;
@@ -68,6 +69,11 @@ final class ResponseWriter {
         return true;
     }
 
+    /** Sends the response to a successful write, which is smaller than the bytes that {@code call} has reserved. */
+    void sendWritten(KvCall call) {
+        enqueueFrame(call);
+    }
+
     /** Returns the number of the oldest batch that the socket has not taken, or {@link StallDetector#IDLE}. */
     long getBlockedBatchNumber() {
         return completedBatchCount < startedBatchCount ? completedBatchCount : StallDetector.IDLE;
@@ -90,9 +96,9 @@ final class ResponseWriter {
         }
     }
 
-    private void enqueueFrame(KvFrame frame) {
+    private void enqueueFrame(OutgoingFrame frame) {
         queue.add(frame);
-        if (!flushScheduled.getAndSet(true)) {
+        if (!flushScheduled.get() && !flushScheduled.getAndSet(true)) {
             channel.eventLoop().execute(flushTask);
         }
     }
@@ -102,10 +108,10 @@ final class ResponseWriter {
         unflushedUncheckedBytes.set(0);
         int batchBytes = 0;
         while (!isWritingSlices && queue.peek() != null) {
-            KvFrame frame = queue.remove();
-            if (frame.value().length > SLICE_BYTES) {
+            OutgoingFrame frame = queue.remove();
+            if (frame instanceof KvFrame largeFrame && largeFrame.value().length > SLICE_BYTES) {
                 isWritingSlices = true;
-                runInNextTurn(() -> writeSlice(frame, 0));
+                runInNextTurn(() -> writeSlice(largeFrame, 0));
                 break;
             }
             batch.add(frame);
@@ -125,9 +131,12 @@ final class ResponseWriter {
 
     private void writeBatch(int sizeBytes) {
         ByteBuf buffer = channel.alloc().ioBuffer(sizeBytes);
-        for (KvFrame frame : batch) {
+        int unusedBytes = 0;
+        for (OutgoingFrame frame : batch) {
             frame.writeTo(buffer);
+            unusedBytes += frame instanceof KvCall call ? call.getPendingBytes() - call.getSizeBytes() : 0;
         }
+        account.releaseBytes(unusedBytes);
         batch.clear();
         startedBatchCount++;
         channel.write(buffer).addListener(_ -> completeBatch(sizeBytes));

@@ -5,6 +5,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.shard.Shard;
+import io.twinsite.shard.admission.RequestBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,6 +27,11 @@ public final class ShardGroup {
      */
     public void submitRequest(Request request, Consumer<Response> callback) {
         runners.get(request.key().getPartition(partitionCount) % runners.size()).submitRequest(request, callback);
+    }
+
+    /** Like {@link #submitRequest} for each request, on the thread of their shard. Keeps no reference to {@code batch}. */
+    public void submitBatch(int shardIndex, RequestBatch batch) {
+        runners.get(shardIndex).submitBatch(batch);
     }
 
     public <T> CompletableFuture<T> callShard(int shardIndex, Function<Shard, T> function) {

@@ -13,6 +13,7 @@ import io.twinsite.server.peer.PeerListener;
 import io.twinsite.server.peer.Sockets;
 import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.shard.Shard;
+import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.ShardTransport;
@@ -92,13 +93,22 @@ public final class ShardRunner implements PeerListener {
 
     void submitRequest(Request request, Consumer<Response> callback) {
         if (eventLoop.inEventLoop()) {
-            if (callback instanceof TimedCallback timedCallback) {
-                timedCallback.recordArrival(latencies);
-            }
+
             deliverInput(() -> shard.submitRequest(request, callback));
         } else {
             eventLoop.execute(() -> submitRequest(request, callback));
         }
+    }
+
+    /** Must be called on this shard's event loop. */
+    void submitBatch(RequestBatch batch) {
+        long nowNanos = System.nanoTime();
+        for (int index = 0; index < batch.getRequestCount(); index++) {
+            if (batch.getCallback(index) instanceof TimedCallback timedCallback) {
+                timedCallback.recordArrival(latencies, nowNanos);
+            }
+        }
+        deliverInput(() -> shard.submitBatch(batch));
     }
 
     <T> CompletableFuture<T> callShard(Function<Shard, T> function) {

@@ -9,15 +9,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's callback that carries the times of its stages, so that timing allocates no object of its own. */
 public abstract class TimedCallback implements RequestCallback {
-    private final long creationNanos = System.nanoTime();
+    private final long creationNanos;
     private final @Nullable Stage requestStage;
     private @Nullable ShardLatencies latencies;
     private long arrivalNanos;
     private long loadEndNanos;
     private boolean isStarted;
 
-    protected TimedCallback(Request request) {
-        requestStage = switch (request) {
+    /** {@code creationNanos} is the {@link System#nanoTime} at which the request was read. */
+    protected TimedCallback(@Nullable Stage requestStage, long creationNanos) {
+        this.requestStage = requestStage;
+        this.creationNanos = creationNanos;
+    }
+
+    /** Returns the stage that times all of {@code request}, or null if it is not timed. */
+    public static @Nullable Stage selectStage(Request request) {
+        return switch (request) {
             case Request.Get _ -> Stage.READ_REQUEST;
             case Request.Write write ->
                 write.update() instanceof Update.Edit ? Stage.EDIT_REQUEST : Stage.WRITE_REQUEST;
@@ -44,18 +51,20 @@ public abstract class TimedCallback implements RequestCallback {
         handleResponse(response);
     }
 
-    void recordArrival(ShardLatencies shardLatencies) {
+    void recordArrival(ShardLatencies shardLatencies, long nowNanos) {
         latencies = shardLatencies;
-        arrivalNanos = readStageClock();
+        arrivalNanos = nowNanos;
     }
 
     @Override
     public final void onExecutionStarted() {
         isStarted = true;
-        loadEndNanos = readStageClock();
+        loadEndNanos = requestStage == Stage.WRITE_REQUEST ? System.nanoTime() : 0;
     }
 
-    private long readStageClock() {
-        return requestStage == Stage.WRITE_REQUEST ? System.nanoTime() : 0;
+    @Override
+    public final void onExecutedOnArrival() {
+        isStarted = true;
+        loadEndNanos = arrivalNanos;
     }
 }

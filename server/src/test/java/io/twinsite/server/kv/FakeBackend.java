@@ -8,6 +8,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
+import io.twinsite.shard.admission.RequestBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,14 +50,21 @@ final class FakeBackend implements KvBackend {
     }
 
     @Override
-    public EventExecutor getShardExecutor(int partition) {
+    public int getShardCount() {
+        return 1;
+    }
+
+    @Override
+    public EventExecutor getShardExecutor(int shardIndex) {
         return ImmediateEventExecutor.INSTANCE;
     }
 
     @Override
-    public void submitRequest(Request request, Consumer<Response> callback) {
-        requests.add(request);
-        callbacks.add(callback);
+    public void submitBatch(int shardIndex, RequestBatch batch) {
+        for (int index = 0; index < batch.getRequestCount(); index++) {
+            requests.add(batch.getRequest(index));
+            callbacks.add(batch.getCallback(index));
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.twinsite.partition.api;
 
 import io.twinsite.model.AttributeRules;
+import io.twinsite.model.Attributes;
 import io.twinsite.model.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,11 @@ public final class AttributePath {
     /** Returns whether {@code path} is an attribute name without quotes or fields. */
     public static boolean isPlainName(String path) {
         return !path.isEmpty() && path.indexOf('.') < 0 && path.indexOf(QUOTE) < 0 && path.indexOf('[') < 0;
+    }
+
+    /** Returns whether {@code path} is the plain name of a local attribute. */
+    public static boolean isLocalAttribute(String path) {
+        return isPlainName(path) && Attributes.isLocalName(path);
     }
 
     private static List<String> splitNames(String path) {

@@ -7,7 +7,6 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,26 +37,36 @@ public final class BodyCompressor implements AutoCloseable {
     BodyCompressor() {}
 
     public static boolean isSizeSupported(byte[] body) {
-        return body.length >= MIN_BODY_BYTES && body.length <= MAX_BODY_BYTES;
+        return isSizeSupported(body.length);
+    }
+
+    public static boolean isSizeSupported(int bodyBytes) {
+        return bodyBytes >= MIN_BODY_BYTES && bodyBytes <= MAX_BODY_BYTES;
     }
 
     public static long readDictionaryId(byte[] compressedBody) {
         return new ByteReader(compressedBody).readLong();
     }
 
-    public byte[] compressBody(byte[] body, BodyDictionary dictionary) {
+    /** Returns the array that {@link #compressBody} writes to, from its start. */
+    public byte[] getOutputBuffer() {
+        return output.getBuffer();
+    }
+
+    /** Returns the length of the compressed body, which {@link #getOutputBuffer} holds until the next call. */
+    public int compressBody(byte[] bodyBuffer, int bodyOffset, int bodyBytes, BodyDictionary dictionary) {
         if (dictionary != loadedDictionary) {
             compressContext.loadDict(dictionary.getBytes());
             loadedDictionary = dictionary;
         }
         output.clear();
         output.writeLong(dictionary.getId());
-        output.writeVarLong(body.length);
+        output.writeVarLong(bodyBytes);
         byte[] buffer = output.getBuffer();
         int headerBytes = output.getSize();
         int frameBytes = compressContext.compressByteArray(
-                buffer, headerBytes, buffer.length - headerBytes, body, 0, body.length);
-        return Arrays.copyOf(buffer, headerBytes + frameBytes);
+                buffer, headerBytes, buffer.length - headerBytes, bodyBuffer, bodyOffset, bodyBytes);
+        return headerBytes + frameBytes;
     }
 
     byte[] decompressBody(byte[] compressedBody, BodyDictionary dictionary) {

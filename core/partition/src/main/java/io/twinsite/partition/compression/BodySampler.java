@@ -1,5 +1,6 @@
 package io.twinsite.partition.compression;
 
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,11 +23,12 @@ final class BodySampler {
         this.sampleConsumer = sampleConsumer;
     }
 
-    void offerBody(Key key, byte[] body, long monotonicNanos) {
+    void offerBody(Key key, ContentView content, long monotonicNanos) {
         if (monotonicNanos >= nextSetNanos) {
+            int offset = content.getBodyOffset();
+            int length = Math.min(content.getBodyBytes(), settings.sampleBytes() / MIN_SAMPLE_COUNT);
             addSample(
-                    new BodySample(
-                            key, Arrays.copyOf(body, Math.min(body.length, settings.sampleBytes() / MIN_SAMPLE_COUNT))),
+                    new BodySample(key, Arrays.copyOfRange(content.getBodyBuffer(), offset, offset + length)),
                     monotonicNanos);
         }
     }

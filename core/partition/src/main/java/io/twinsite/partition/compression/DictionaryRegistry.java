@@ -1,5 +1,6 @@
 package io.twinsite.partition.compression;
 
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import java.time.Duration;
 import java.util.List;
@@ -61,8 +62,8 @@ public final class DictionaryRegistry implements AutoCloseable {
         return settings.reviewInterval();
     }
 
-    public void offerSample(Key key, byte[] body, long monotonicNanos) {
-        sampler.offerBody(key, body, monotonicNanos);
+    public void offerSample(Key key, ContentView content, long monotonicNanos) {
+        sampler.offerBody(key, content, monotonicNanos);
     }
 
     /** Frees the native memory. The shards and the training executor must have stopped. */

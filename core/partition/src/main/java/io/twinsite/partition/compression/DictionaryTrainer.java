@@ -64,7 +64,7 @@ final class DictionaryTrainer {
             return bodies.stream()
                     .mapToInt(body -> dictionary == null
                             ? body.length
-                            : Math.min(body.length, compressor.compressBody(body, dictionary).length))
+                            : Math.min(body.length, compressor.compressBody(body, 0, body.length, dictionary)))
                     .sum();
         }
     }

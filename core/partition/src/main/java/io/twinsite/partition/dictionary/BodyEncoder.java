@@ -2,6 +2,7 @@ package io.twinsite.partition.dictionary;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.BodyDictionary;
@@ -23,26 +24,43 @@ public final class BodyEncoder {
     }
 
     public Content encodeContent(Key key, int flags, byte[] body, Attributes userAttributes) {
-        var dictionary = BodyCompressor.isSizeSupported(body) ? selectDictionary(key, body) : null;
-        if (dictionary != null) {
-            byte[] compressedBody = context.getCompressor().compressBody(body, dictionary);
-            if (compressedBody.length < body.length) {
-                return new Content(flags, BodyCompressor.ENCODING, compressedBody, userAttributes);
-            }
+        var content = new ContentView().wrapBody(flags, Content.RAW, body, 0, body.length);
+        compressBody(key, content);
+        byte[] storedBody = content.getEncoding() == Content.RAW
+                ? body
+                : content.decodeContent().body();
+        return new Content(flags, content.getEncoding(), storedBody, userAttributes);
+    }
+
+    /**
+     * Makes {@code content}, which is raw and has no attributes, view its compressed body if that is smaller. The view is
+     * then valid until the shard compresses another body.
+     */
+    public void compressBody(Key key, ContentView content) {
+        int rawBytes = content.getBodyBytes();
+        var dictionary = BodyCompressor.isSizeSupported(rawBytes) ? selectDictionary(key, content) : null;
+        if (dictionary == null) {
+            return;
         }
-        return new Content(flags, Content.RAW, body, userAttributes);
+        var compressor = context.getCompressor();
+        int compressedBytes =
+                compressor.compressBody(content.getBodyBuffer(), content.getBodyOffset(), rawBytes, dictionary);
+        if (compressedBytes < rawBytes) {
+            content.wrapBody(
+                    content.getFlags(), BodyCompressor.ENCODING, compressor.getOutputBuffer(), 0, compressedBytes);
+        }
     }
 
     // Every leader moves to its node's preferred dictionary, because the compressor is fast only with one loaded.
-    private @Nullable BodyDictionary selectDictionary(Key key, byte[] body) {
+    private @Nullable BodyDictionary selectDictionary(Key key, ContentView content) {
         var registry = context.getDictionaries();
         if (registry.getPreferredDictionary() == null) {
             dictionaries.findLatestDictionary().ifPresent(registry::adoptDictionary);
         }
-        registry.offerSample(key, body, context.getMonotonicNanos());
+        registry.offerSample(key, content, context.getMonotonicNanos());
         var preferred = registry.getPreferredDictionary();
         if (preferred != null && !dictionaries.isActive(preferred)) {
-            bytesAwaitingInstallation += body.length;
+            bytesAwaitingInstallation += content.getBodyBytes();
             if (!dictionaries.isStored(preferred)
                     && bytesAwaitingInstallation < (long) INSTALLATION_COST_FACTOR * preferred.getBytes().length) {
                 return null;

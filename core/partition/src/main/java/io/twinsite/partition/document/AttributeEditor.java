@@ -46,7 +46,8 @@ final class AttributeEditor {
     }
 
     static boolean isJson(String text) {
-        return SimpleJson.isSimpleValue(text) || AttributeRules.isValidJson(text);
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return SimpleJson.isSimpleValue(bytes, 0, bytes.length) || AttributeRules.isValidJson(text);
     }
 
     void applyEdits(List<AttributeEdit> edits) throws RequestException {

@@ -59,6 +59,11 @@ public final class DocumentWriter {
         return metadata == null || metadata.deleted() || restoreGap.needsChangeSequence(metadata) ? null : metadata;
     }
 
+    /** Returns whether no committed record holds content of {@code key}, which is normally absent then. Reads no record. */
+    boolean lacksStoredContent(Key key) {
+        return getCommittedDocuments().estimateSizeBytes(key) == 0;
+    }
+
     /** Requires that the newest metadata of {@code key} inherits its attributes. */
     boolean isOnlyLocalAttribute(Key key, String name) {
         return getCommittedDocuments().isOnlyLocalAttribute(key, name);
@@ -173,12 +178,6 @@ public final class DocumentWriter {
 
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
     DocumentMetadata writeLocal(
-            Key key, DocumentMetadata current, Version version, @Nullable Content content, Attributes localAttributes) {
-        return writeLocalView(key, current, version, viewContent(content), localAttributes);
-    }
-
-    /** Like {@link #writeLocal}. The body is copied once, into the entry. */
-    DocumentMetadata writeLocalView(
             Key key,
             DocumentMetadata current,
             Version version,
@@ -251,7 +250,7 @@ public final class DocumentWriter {
         return tombstone;
     }
 
-    private static @Nullable ContentView viewContent(@Nullable Content content) {
+    static @Nullable ContentView viewContent(@Nullable Content content) {
         return content == null ? null : new ContentView().wrap(content);
     }
 

@@ -3,6 +3,7 @@ package io.twinsite.partition.document;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -15,6 +16,7 @@ import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.dictionary.BodyEncoder;
@@ -44,6 +46,7 @@ public final class LocalWriter {
     private final Predicate<Key> isLost;
     private final Runnable importListener;
     private final BodyTransformer transformer;
+    private final ContentView smallContent = new ContentView();
 
     private record EditResult(Content content, Attributes localAttributes, boolean isImport) {}
 
@@ -91,17 +94,41 @@ public final class LocalWriter {
         if (failure != null) {
             return failure;
         }
-        long mappedTimestamp = documents.mapArrivalTimestamp(current, arrivalTimestamp);
-        long timestamp = isInherited
-                ? documents.issueReplayTimestamp(current, mappedTimestamp)
-                : Math.max(mappedTimestamp, documents.getTimestampFloor(current) + 1);
+        long timestamp = selectTimestamp(current, arrivalTimestamp, isInherited);
         if (write.update() instanceof Update.Edit edit) {
             return applyEdit(key, current, edit, write.condition(), timestamp);
         }
         return write.update() instanceof Update.Transform transform
                 ? applyTransform(key, current, transform, write.condition(), timestamp)
                 : storeWrite(
-                        key, current, timestamp, createContent(write.key(), write.update()), current.localAttributes());
+                        key,
+                        current,
+                        timestamp,
+                        DocumentWriter.viewContent(createContent(key, write.update())),
+                        current.localAttributes());
+    }
+
+    /**
+     * Applies the valid {@code write} as {@link #applyWrite} would, if it succeeds without reading a record. Otherwise
+     * returns null, and has no effect.
+     */
+    public Response.@Nullable Written tryApplyWrite(Key key, SmallWrite write) {
+        String name = write.getAttributeName();
+        var current = findSufficientMetadata(key, write.getCondition(), name);
+        if (name != null) {
+            return current == null ? null : tryApplyImport(key, current, name, write);
+        }
+        if (current == null) {
+            current = documents.lacksStoredContent(key) ? documents.getMetadata(key) : null;
+            if (current == null || checkCondition(key, write.getCondition(), current) != null) {
+                return null;
+            }
+        }
+        long timestamp = selectTimestamp(current, clock.issueTimestamp(), /* isInherited= */ false);
+        smallContent.wrapBody(
+                write.getFlags(), Content.RAW, write.getValueBuffer(), write.getValueOffset(), write.getValueBytes());
+        bodyEncoder.compressBody(key, smallContent);
+        return storeWrite(key, current, timestamp, smallContent, current.localAttributes());
     }
 
     /**
@@ -199,24 +226,51 @@ public final class LocalWriter {
         };
     }
 
+    private Response.@Nullable Written tryApplyImport(
+            Key key, DocumentMetadata current, String name, SmallWrite write) {
+        var localAttributes = current.localAttributes()
+                .withAttributeBytes(name, write.getValueBuffer(), write.getValueOffset(), write.getValueBytes());
+        if (isLost.test(key) || !isSizeKnownValid(key, current, localAttributes)) {
+            return null;
+        }
+        long timestamp = selectTimestamp(current, clock.issueTimestamp(), /* isInherited= */ false);
+        return storeImport(key, current, documents.getNextCas(current, timestamp), localAttributes);
+    }
+
+    private long selectTimestamp(DocumentMetadata current, long arrivalTimestamp, boolean isInherited) {
+        long mappedTimestamp = documents.mapArrivalTimestamp(current, arrivalTimestamp);
+        return isInherited
+                ? documents.issueReplayTimestamp(current, mappedTimestamp)
+                : Math.max(mappedTimestamp, documents.getTimestampFloor(current) + 1);
+    }
+
+    private boolean isSizeKnownValid(Key key, DocumentMetadata current, Attributes localAttributes) {
+        return documents.isContentWithin(key, current, Limits.MAX_ATTRIBUTE_BYTES - localAttributes.getSizeBytes());
+    }
+
     /** Returns cached metadata with which {@code write} has the same result as with the stored metadata, or null. */
     private @Nullable DocumentMetadata findSufficientMetadata(Request.Write write) {
-        var condition = write.condition();
-        boolean hasCas = condition.kind() == Condition.Kind.CAS;
-        String replacedName = hasCas ? findReplacedAttribute(write.update()) : null;
+        String replacedName = findReplacedAttribute(write.update());
         boolean isPut = write.update() instanceof Update.Put put
-                && put.body().length <= DocumentTable.MAX_INHERITING_BODY_BYTES
-                && (hasCas || condition.kind() == Condition.Kind.NONE);
-        var cached = isPut || replacedName != null ? documents.findCachedMetadata(write.key()) : null;
+                && put.body().length <= DocumentTable.MAX_INHERITING_BODY_BYTES;
+        return isPut || replacedName != null
+                ? findSufficientMetadata(write.key(), write.condition(), replacedName)
+                : null;
+    }
+
+    /** {@code replacedName} is the attribute that an import replaces, or null for a put. */
+    private @Nullable DocumentMetadata findSufficientMetadata(
+            Key key, Condition condition, @Nullable String replacedName) {
+        boolean hasCas = condition.kind() == Condition.Kind.CAS;
+        boolean isBlindPut = replacedName == null && condition.kind() == Condition.Kind.NONE;
+        var cached = hasCas || isBlindPut ? documents.findCachedMetadata(key) : null;
         if (cached == null || (hasCas && condition.cas() != cached.cas())) {
             return null;
         }
         if (replacedName == null || !cached.inheritsAttributes()) {
             return cached;
         }
-        return documents.isOnlyLocalAttribute(write.key(), replacedName)
-                ? cached.withLocalAttributes(Attributes.EMPTY)
-                : null;
+        return documents.isOnlyLocalAttribute(key, replacedName) ? cached.withLocalAttributes(Attributes.EMPTY) : null;
     }
 
     /** Returns the name of the local attribute that {@code update} sets as a whole, or null if it does anything else. */
@@ -228,8 +282,7 @@ public final class LocalWriter {
         }
         var only = edit.edits().getFirst();
         return only.operation() == AttributeEdit.Operation.UPSERT
-                        && AttributePath.isPlainName(only.path())
-                        && Attributes.isLocalName(only.path())
+                        && AttributePath.isLocalAttribute(only.path())
                         && only.json().length() <= MAX_UNCHECKED_JSON_LENGTH
                 ? only.path()
                 : null;
@@ -266,8 +319,12 @@ public final class LocalWriter {
                 : null;
     }
 
-    private Response storeWrite(
-            Key key, DocumentMetadata current, long timestamp, @Nullable Content content, Attributes localAttributes) {
+    private Response.Written storeWrite(
+            Key key,
+            DocumentMetadata current,
+            long timestamp,
+            @Nullable ContentView content,
+            Attributes localAttributes) {
         clock.observeTimestamp(timestamp);
         var version = new Version(timestamp, state.getContext().getSite());
         var metadata = documents.writeLocal(key, current, version, content, localAttributes);
@@ -295,7 +352,12 @@ public final class LocalWriter {
             var result = evaluateEdit(key, documents.getBase(key, current), edit, condition, cas);
             return result.isImport()
                     ? storeImport(key, current, cas, result.localAttributes())
-                    : storeWrite(key, current, timestamp, result.content(), result.localAttributes());
+                    : storeWrite(
+                            key,
+                            current,
+                            timestamp,
+                            DocumentWriter.viewContent(result.content()),
+                            result.localAttributes());
         } catch (RequestException exception) {
             return exception.getFailure();
         }
@@ -310,14 +372,14 @@ public final class LocalWriter {
         var editor = new AttributeEditor(Attributes.EMPTY, current.localAttributes(), cas);
         editor.applyEdits(edit.edits());
         var localAttributes = editor.getLocalAttributes();
-        if (!documents.isContentWithin(key, current, Limits.MAX_ATTRIBUTE_BYTES - localAttributes.getSizeBytes())) {
+        if (!isSizeKnownValid(key, current, localAttributes)) {
             int userBytes = documents.getUserAttributeBytes(key, current);
             requireAttributeSize(userBytes + current.localAttributes().getSizeBytes(), userBytes, localAttributes);
         }
         return localAttributes;
     }
 
-    private Response storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
+    private Response.Written storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
         var metadata = documents.writeImport(key, current, cas, localAttributes);
         importListener.run();
         state.getContext().countEvent(StoreCounter.IMPORTS);

@@ -9,6 +9,7 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,16 @@ public final class RequestValidator {
                             .formatted(lock.durationMillis(), Limits.MAX_LOCK_MILLIS));
         }
         return null;
+    }
+
+    /** Returns true only if {@link #validateRequest} would accept {@code write}. */
+    public static boolean isKnownValid(SmallWrite write) {
+        String name = write.getAttributeName();
+        return name == null
+                || (name.length() <= AttributePath.MAX_LENGTH
+                        && !AttributeRules.isReadOnlyName(name)
+                        && SimpleJson.isSimpleValue(
+                                write.getValueBuffer(), write.getValueOffset(), write.getValueBytes()));
     }
 
     static @Nullable Failure validateAttributeSize(long sizeBytes) {

@@ -100,7 +100,8 @@ public final class SalvagedWriteResolver {
             state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
         }
         Content content = write.kind().isTombstone() ? null : write.content();
-        var winner = documents.writeLocal(write.key(), current, write.version(), content, current.localAttributes());
+        var winner = documents.writeLocal(
+                write.key(), current, write.version(), DocumentWriter.viewContent(content), current.localAttributes());
         if (displaced != null) {
             recordLoser(displaced, winner.version(), winner.vector());
         }

@@ -15,60 +15,60 @@ final class SimpleJson {
 
     private SimpleJson() {}
 
-    /** Returns true only if {@code text} is one JSON value without duplicate field names. */
-    static boolean isSimpleValue(String text) {
-        return text.length() <= MAX_LENGTH && skipValue(text, 0) == text.length();
+    /** Returns true only if the valid UTF-8 in the range is one JSON value without duplicate field names. */
+    static boolean isSimpleValue(byte[] text, int offset, int length) {
+        return length <= MAX_LENGTH && skipValue(text, offset + length, offset) == offset + length;
     }
 
-    private static int skipValue(String text, int startIndex) {
-        return switch (getCharacter(text, startIndex)) {
-            case '{' -> skipObject(text, startIndex);
-            case '[' -> skipArray(text, startIndex);
-            case '"' -> skipString(text, startIndex);
-            case 't' -> skipLiteral(text, startIndex, "true");
-            case 'f' -> skipLiteral(text, startIndex, "false");
-            case 'n' -> skipLiteral(text, startIndex, "null");
-            case '-' -> skipUnsignedNumber(text, startIndex + 1);
-            default -> skipUnsignedNumber(text, startIndex);
+    private static int skipValue(byte[] text, int endIndex, int startIndex) {
+        return switch (getCharacter(text, endIndex, startIndex)) {
+            case '{' -> skipObject(text, endIndex, startIndex);
+            case '[' -> skipArray(text, endIndex, startIndex);
+            case '"' -> skipString(text, endIndex, startIndex);
+            case 't' -> skipLiteral(text, endIndex, startIndex, "true");
+            case 'f' -> skipLiteral(text, endIndex, startIndex, "false");
+            case 'n' -> skipLiteral(text, endIndex, startIndex, "null");
+            case '-' -> skipUnsignedNumber(text, endIndex, startIndex + 1);
+            default -> skipUnsignedNumber(text, endIndex, startIndex);
         };
     }
 
-    private static int skipObject(String text, int startIndex) {
-        if (getCharacter(text, startIndex + 1) == '}') {
+    private static int skipObject(byte[] text, int endIndex, int startIndex) {
+        if (getCharacter(text, endIndex, startIndex + 1) == '}') {
             return startIndex + 2;
         }
         // Equal names set the same bit. So do some unequal ones, which the parser then tells apart.
         long nameBits = 0;
         int index = startIndex;
         do {
-            int colonIndex = skipString(text, index + 1);
+            int colonIndex = skipString(text, endIndex, index + 1);
             long nameBit = 1L << computeHash(text, index + 1, colonIndex);
-            if (getCharacter(text, colonIndex) != ':' || (nameBits & nameBit) != 0) {
+            if (getCharacter(text, endIndex, colonIndex) != ':' || (nameBits & nameBit) != 0) {
                 return MISMATCH;
             }
             nameBits |= nameBit;
-            index = skipValue(text, colonIndex + 1);
-        } while (getCharacter(text, index) == ',');
-        return skipLiteral(text, index, "}");
+            index = skipValue(text, endIndex, colonIndex + 1);
+        } while (getCharacter(text, endIndex, index) == ',');
+        return skipLiteral(text, endIndex, index, "}");
     }
 
-    private static int skipArray(String text, int startIndex) {
-        if (getCharacter(text, startIndex + 1) == ']') {
+    private static int skipArray(byte[] text, int endIndex, int startIndex) {
+        if (getCharacter(text, endIndex, startIndex + 1) == ']') {
             return startIndex + 2;
         }
         int index = startIndex;
         do {
-            index = skipValue(text, index + 1);
-        } while (getCharacter(text, index) == ',');
-        return skipLiteral(text, index, "]");
+            index = skipValue(text, endIndex, index + 1);
+        } while (getCharacter(text, endIndex, index) == ',');
+        return skipLiteral(text, endIndex, index, "]");
     }
 
-    private static int skipString(String text, int startIndex) {
-        if (getCharacter(text, startIndex) != '"') {
+    private static int skipString(byte[] text, int endIndex, int startIndex) {
+        if (getCharacter(text, endIndex, startIndex) != '"') {
             return MISMATCH;
         }
         for (int index = startIndex + 1; ; index++) {
-            char character = getCharacter(text, index);
+            char character = getCharacter(text, endIndex, index);
             if (character == '"') {
                 return index + 1;
             }
@@ -78,33 +78,40 @@ final class SimpleJson {
         }
     }
 
-    private static int skipUnsignedNumber(String text, int startIndex) {
-        int index = getCharacter(text, startIndex) == '0' ? startIndex + 1 : skipDigits(text, startIndex);
-        return getCharacter(text, index) == '.' ? skipDigits(text, index + 1) : index;
+    private static int skipUnsignedNumber(byte[] text, int endIndex, int startIndex) {
+        int index = getCharacter(text, endIndex, startIndex) == '0'
+                ? startIndex + 1
+                : skipDigits(text, endIndex, startIndex);
+        return getCharacter(text, endIndex, index) == '.' ? skipDigits(text, endIndex, index + 1) : index;
     }
 
-    private static int skipDigits(String text, int startIndex) {
+    private static int skipDigits(byte[] text, int endIndex, int startIndex) {
         int index = startIndex;
-        while (getCharacter(text, index) >= '0' && getCharacter(text, index) <= '9') {
+        while (getCharacter(text, endIndex, index) >= '0' && getCharacter(text, endIndex, index) <= '9') {
             index++;
         }
         return index == startIndex ? MISMATCH : index;
     }
 
-    private static int skipLiteral(String text, int startIndex, String literal) {
-        return text.startsWith(literal, startIndex) ? startIndex + literal.length() : MISMATCH;
+    private static int skipLiteral(byte[] text, int endIndex, int startIndex, String literal) {
+        for (int index = 0; index < literal.length(); index++) {
+            if (getCharacter(text, endIndex, startIndex + index) != literal.charAt(index)) {
+                return MISMATCH;
+            }
+        }
+        return startIndex + literal.length();
     }
 
-    private static int computeHash(String text, int startIndex, int endIndex) {
+    private static int computeHash(byte[] text, int startIndex, int endIndex) {
         int hash = 0;
         for (int index = startIndex; index < endIndex; index++) {
-            hash = 31 * hash + text.charAt(index);
+            hash = 31 * hash + text[index];
         }
         return hash;
     }
 
     /** {@code index} may be {@link #MISMATCH}. */
-    private static char getCharacter(String text, int index) {
-        return index >= 0 && index < text.length() ? text.charAt(index) : END_OF_TEXT;
+    private static char getCharacter(byte[] text, int endIndex, int index) {
+        return index >= 0 && index < endIndex ? (char) (text[index] & 0xFF) : END_OF_TEXT;
     }
 }

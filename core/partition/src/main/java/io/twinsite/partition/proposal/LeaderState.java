@@ -332,15 +332,19 @@ public final class LeaderState {
     /** Applies the oldest proposed entry and notifies its listeners. */
     public void commitEntry(long index, int entryBytes) {
         var entry = proposedEntries.element();
-        byte[] payload = entry.getPayload();
-        if (payload.length != entryBytes) {
+        if (entry.getPayloadBytes() != entryBytes) {
             throw new IllegalStateException(
                     "entries must commit in proposal order: index=%d, entryBytes=%d, expectedBytes=%d"
-                            .formatted(index, entryBytes, payload.length));
+                            .formatted(index, entryBytes, entry.getPayloadBytes()));
         }
         long oldLastSequence = committed.getHeader().getValue(HeaderField.LAST_SEQUENCE);
-        committed.applyEntry(index, payload);
-        // An entry whose application meets damage stays, so that close answers its listeners.
+        try {
+            committed.applyEntry(index, entry.getPayload(), entryBytes);
+        } catch (CorruptionException damage) {
+            // The entry stays, so that close answers its listeners.
+            entry.copyPayload();
+            throw damage;
+        }
         proposedEntries.remove();
         proposals.removeAppliedEntry();
         overlay.removeEntry(entry);
@@ -431,10 +435,10 @@ public final class LeaderState {
         headerWriter.clear();
         EntryCodec.writeHeader(proposedHeader, header, headerWriter);
         var effects = entry.getEffects();
-        entry.sealPayload(headerWriter);
+        entry.sealPayload(headerWriter, proposals.allocateEntry(headerWriter.getSize() + effects.getSize()));
         context.getEntryBuffers().releaseBuffer(effects);
         proposedHeader.copyFrom(header);
         proposedEntries.add(entry);
-        proposals.addEntry(entry.getPayload());
+        proposals.addEntry(entry.getPayload(), entry.getPayloadBytes());
     }
 }

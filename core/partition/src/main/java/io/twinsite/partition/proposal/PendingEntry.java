@@ -29,6 +29,7 @@ final class PendingEntry {
 
     private @Nullable ByteWriter effects;
     private byte[] payload = NO_PAYLOAD;
+    private int payloadBytes;
     private int headerBytes;
 
     /** The entry uses the empty {@code effects} until {@link #sealPayload} or {@link #releaseBytes}. */
@@ -41,24 +42,35 @@ final class PendingEntry {
         return Objects.requireNonNull(effects);
     }
 
-    /** Copies {@code header} and the effects into the payload. */
-    void sealPayload(ByteWriter header) {
+    /** Copies {@code header} and the effects to the start of {@code buffer}. */
+    void sealPayload(ByteWriter header, byte[] buffer) {
         var source = getEffects();
         headerBytes = header.getSize();
-        payload = new byte[headerBytes + source.getSize()];
+        payloadBytes = headerBytes + source.getSize();
+        payload = buffer;
         System.arraycopy(header.getBuffer(), 0, payload, 0, headerBytes);
         System.arraycopy(source.getBuffer(), 0, payload, headerBytes, source.getSize());
         effects = null;
     }
 
+    /** Returns an array that starts with the {@link #getPayloadBytes} of the entry. */
     byte[] getPayload() {
         return payload;
+    }
+
+    int getPayloadBytes() {
+        return payloadBytes;
+    }
+
+    /** Ends the use of the log's array. */
+    void copyPayload() {
+        payload = payload.clone();
     }
 
     /** Wraps {@code record} around the record of the effect at {@code offset}, and returns that effect. */
     DocumentEffect viewEffect(int offset, RecordView record) {
         byte[] buffer = effects == null ? payload : effects.getBuffer();
-        var _ = record.wrap(buffer, headerBytes + offset + 1, effects == null ? payload.length : effects.getSize());
+        var _ = record.wrap(buffer, headerBytes + offset + 1, effects == null ? payloadBytes : effects.getSize());
         return Objects.requireNonNull(DocumentEffect.findByCode(buffer[headerBytes + offset]));
     }
 

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  */
 final class ProposalQueue {
     private final ReplicatedLog log;
+    private final int fragmentBytes;
     private final FragmentSplitter splitter;
 
     // Invariant: unless this is empty, the fragment of its first entry before the selected one is not yet applied.
@@ -24,12 +25,20 @@ final class ProposalQueue {
 
     ProposalQueue(ReplicatedLog log, int fragmentBytes) {
         this.log = log;
+        this.fragmentBytes = fragmentBytes;
         this.splitter = new FragmentSplitter(fragmentBytes);
     }
 
-    void addEntry(byte[] entry) {
-        if (!splitter.isFirstFragment() || !proposeNextPayload(entry)) {
-            waitingEntries.add(entry);
+    /** Returns the array for an entry of {@code length} bytes, which the caller fills and passes to {@link #addEntry} at once. */
+    byte[] allocateEntry(int length) {
+        return canProposeWhole(length) ? log.allocatePayload(length) : new byte[length];
+    }
+
+    void addEntry(byte[] buffer, int length) {
+        if (canProposeWhole(length)) {
+            recordProposal(log.propose(buffer, length));
+        } else if (!splitter.isFirstFragment() || !proposeNextPayload(buffer)) {
+            waitingEntries.add(buffer);
         }
     }
 
@@ -58,9 +67,19 @@ final class ProposalQueue {
         long index = log.propose(
                 length == entry.length ? entry : EntryFragments.encodeFragment(entry, splitter.getOffset(), length));
         boolean isComplete = !splitter.selectNextFragment();
-        if (isComplete && !log.isDamaged()) {
-            entryIndexes.add(index);
+        if (isComplete) {
+            recordProposal(index);
         }
         return isComplete;
+    }
+
+    private boolean canProposeWhole(int length) {
+        return splitter.isFirstFragment() && length <= fragmentBytes;
+    }
+
+    private void recordProposal(long index) {
+        if (!log.isDamaged()) {
+            entryIndexes.add(index);
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReadIndexCallback;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Holds each reply until the state that it depends on is committed and the leadership is confirmed. */
 public final class Replies {
@@ -15,14 +16,21 @@ public final class Replies {
 
     private final LeaderState state;
 
-    private record CommitReply(Consumer<Response> callback, Response response) implements CommitListener {
+    /** {@code activeState} counts the request as active until the reply, unless it is null. */
+    private record CommitReply(
+            Consumer<Response> callback,
+            Response response,
+            @Nullable LeaderState activeState) implements CommitListener {
         @Override
         public void onCommitted() {
-            callback.accept(response);
+            onResolved(ProposalOutcome.COMMITTED);
         }
 
         @Override
         public void onResolved(ProposalOutcome outcome) {
+            if (activeState != null) {
+                activeState.addActiveRequests(-1);
+            }
             callback.accept(
                     switch (outcome) {
                         case COMMITTED -> response;
@@ -75,19 +83,18 @@ public final class Replies {
             confirmLeadership(reply::completeEvent);
         } else {
             state.addActiveRequests(1);
-            sendAfterCommit(
-                    outcome -> {
-                        state.addActiveRequests(-1);
-                        callback.accept(outcome);
-                    },
-                    response);
+            addReply(new CommitReply(callback, response, state));
         }
     }
 
     /** Answers a request whose effects are in the open entry. */
     public void sendAfterCommit(Consumer<Response> callback, Response response) {
-        var reply = new CommitReply(callback, response);
-        if (response instanceof Response.Written written && written.imported()) {
+        addReply(new CommitReply(callback, response, null));
+    }
+
+    private void addReply(CommitReply reply) {
+
+        if (reply.response() instanceof Response.Written written && written.imported()) {
             state.addDeferrableCommitListener(reply);
         } else {
             state.addCommitListener(reply);

@@ -75,12 +75,10 @@ public final class StaleReadGuard {
 
     /** Delays or refuses {@code request} if its answer could come from an old document, and returns whether it did. */
     public boolean interceptRequest(Request request, Consumer<Response> callback) {
-        boolean isStale = isStale();
-        // A scheduled poll means that requests are waiting, which this one must not overtake.
-        if (!(isStale || isPollScheduled || isAwaitingHandshake()) || !dependsOnDocument(request)) {
+        if (!isActive() || !dependsOnDocument(request)) {
             return false;
         }
-        if (isStale) {
+        if (isStale()) {
             callback.accept(merge.isIncomplete() ? RECOVERING : LOSS_REPORTED);
         } else {
             var waiting =
@@ -128,6 +126,12 @@ public final class StaleReadGuard {
     /** Answers the waiting requests at the end of the leadership. */
     public void close() {
         releaseRequests(0, (_, callback) -> callback.accept(Replies.NOT_LEADER));
+    }
+
+    /** Returns whether {@link #interceptRequest} may take a request. */
+    public boolean isActive() {
+        // A scheduled poll means that requests are waiting, which no other may overtake.
+        return isStale() || isPollScheduled || isAwaitingHandshake();
     }
 
     private boolean isStale() {

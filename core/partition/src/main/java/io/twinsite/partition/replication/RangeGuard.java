@@ -61,9 +61,13 @@ public final class RangeGuard {
         releaseWaiters();
     }
 
+    public boolean isGuarded(Key key) {
+        return !guardedKeys.isEmpty() && guardedKeys.contains(key);
+    }
+
     /** Returns whether this has taken over {@code request}. */
     public boolean interceptRequest(Request request, Consumer<Response> callback) {
-        if (guardedKeys.isEmpty() || request instanceof Request.Get || !guardedKeys.contains(request.key())) {
+        if (request instanceof Request.Get || !isGuarded(request.key())) {
             return false;
         }
         // The writes of the range are still in a locked document's queue, so the holder's may precede them all. It

@@ -82,6 +82,10 @@ public final class ResourceLimits {
         activeRequestCount += deltaCount;
     }
 
+    public boolean hasActiveRequests() {
+        return activeRequestCount > 0;
+    }
+
     public void addDeferredReplies(int deltaCount) {
         deferredReplyCount += deltaCount;
     }

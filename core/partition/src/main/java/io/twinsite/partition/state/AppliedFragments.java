@@ -68,7 +68,8 @@ public final class AppliedFragments {
         return !hasIncompleteEntry();
     }
 
-    void clear() {
+    /** Discards the incomplete entry, as the start of any other does. */
+    public void clear() {
         fragments.clear();
         budget.release(reservedBytes);
         reservedBytes = 0;

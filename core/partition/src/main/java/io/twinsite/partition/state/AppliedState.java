@@ -32,6 +32,8 @@ public final class AppliedState {
     private final FeedEpochs changeEpochs = new FeedEpochs();
     private final FeedEpochs conflictEpochs = new FeedEpochs();
     private final ReplicaClock clock;
+    private final ByteReader entryReader = new ByteReader(new byte[0]);
+    private final EffectReader effectReader = new EffectReader(entryReader);
     private long yieldStartNanos;
     private long lastYieldNanos = Long.MIN_VALUE;
 
@@ -78,20 +80,20 @@ public final class AppliedState {
     }
 
     /** Applies a committed entry of the current format, on the leader as on a follower. */
-    public void applyEntry(long index, byte[] payload) {
+    public void applyEntry(long index, byte[] buffer, int length) {
         long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
         long oldEpochId = header.getValue(HeaderField.FEED_EPOCH_ID);
         long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
         long oldConflictSequence = header.getValue(HeaderField.CONFLICTS_LOST);
-        var reader = EntryCodec.readHeader(payload, header);
+        EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
         try {
-            applyEffects(new EffectReader(reader));
+            applyEffects(effectReader);
             if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
                 storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
             }
         } catch (CorruptionException damage) {
             // The damaged replica still reports and flushes its header, which must match its applied index.
-            EntryCodec.revertHeader(payload, header);
+            EntryCodec.revertHeader(buffer, header);
             throw damage;
         }
         long epochId = header.getValue(HeaderField.FEED_EPOCH_ID);
@@ -203,6 +205,7 @@ public final class AppliedState {
             }
         }
         currentRecord.clear();
+        reader.clear();
         flushUnstoredRecord();
     }
 

@@ -71,14 +71,18 @@ public final class EntryCodec {
 
     /** Applies the differences in an entry of any format to {@code header}, and returns a reader at its first effect. */
     public static ByteReader readHeader(byte[] entry, PartitionHeader header) {
-        var reader = openEntry(entry);
-        header.applyDelta(reader);
+        var reader = new ByteReader(entry);
+        readHeader(reader, header);
         return reader;
     }
 
-    /** Undoes {@link #readHeader} of the same {@code entry}. */
+    static void readHeader(ByteReader entry, PartitionHeader header) {
+        header.applyDelta(skipFormat(entry));
+    }
+
+    /** Undoes {@link #readHeader(byte[], PartitionHeader)} of the same {@code entry}. */
     static void revertHeader(byte[] entry, PartitionHeader header) {
-        header.revertDelta(openEntry(entry));
+        header.revertDelta(skipFormat(new ByteReader(entry)));
     }
 
     /** Returns how much {@code entry} adds to a field of the header. */
@@ -123,8 +127,7 @@ public final class EntryCodec {
         };
     }
 
-    private static ByteReader openEntry(byte[] entry) {
-        var reader = new ByteReader(entry);
+    private static ByteReader skipFormat(ByteReader reader) {
         int format = reader.readByte();
         if (format < 1 || format > FORMAT) {
             throw new MalformedDataException(

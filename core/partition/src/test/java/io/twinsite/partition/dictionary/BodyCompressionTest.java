@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
@@ -192,7 +193,9 @@ class BodyCompressionTest {
             east.getContext()
                     .getDictionaries()
                     .offerSample(
-                            Key.of("sample-" + index), sample, east.getContext().getMonotonicNanos());
+                            Key.of("sample-" + index),
+                            new ContentView().wrap(Content.ofRaw(0, sample)),
+                            east.getContext().getMonotonicNanos());
             east.putDocument(KEY, format.formatted(index));
         }
         return format.formatted(299);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
@@ -201,7 +202,9 @@ class DictionaryCollectorTest {
         for (int index = 0; index < 300; index++) {
             context.getDictionaries()
                     .offerSample(
-                            Key.of("sample-" + index), Requests.toBytes(BODY + index), context.getMonotonicNanos());
+                            Key.of("sample-" + index),
+                            new ContentView().wrap(Content.ofRaw(0, Requests.toBytes(BODY + index))),
+                            context.getMonotonicNanos());
             site.putDocument(KEY, BODY);
         }
         assertThat(readStoredDocument(site).content().encoding()).isEqualTo(BodyCompressor.ENCODING);

@@ -1,5 +1,6 @@
 package io.twinsite.partition.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,7 +17,7 @@ class SimpleJsonTest {
 
     @Test
     void recognizesTypicalAttributeValues() {
-        assertThat(SIMPLE_VALUES).allMatch(SimpleJson::isSimpleValue);
+        assertThat(SIMPLE_VALUES).allMatch(SimpleJsonTest::isSimpleValue);
     }
 
     @Test
@@ -26,7 +27,7 @@ class SimpleJsonTest {
 
         for (int iteration = 0; iteration < 200_000; iteration++) {
             String text = mutateText(SIMPLE_VALUES.get(iteration % SIMPLE_VALUES.size()), random);
-            if (SimpleJson.isSimpleValue(text)) {
+            if (isSimpleValue(text)) {
                 acceptedCount++;
                 // Leading whitespace makes isJson use the parser.
                 assertThat(AttributeEditor.isJson(" " + text)).as(text).isTrue();
@@ -53,5 +54,11 @@ class SimpleJsonTest {
                     ALPHABET.substring(characterIndex, characterIndex + random.nextInt(2)));
         }
         return text.toString();
+    }
+
+    // The surrounding bytes would complete many truncated values.
+    private static boolean isSimpleValue(String text) {
+        byte[] bytes = ("1" + text + "\"}]").getBytes(UTF_8);
+        return SimpleJson.isSimpleValue(bytes, 1, bytes.length - 4);
     }
 }

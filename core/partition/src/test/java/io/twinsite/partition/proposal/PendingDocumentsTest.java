@@ -91,7 +91,7 @@ class PendingDocumentsTest {
         var header = new ByteWriter();
         header.writeVarLong(documents.getNextNumber());
         var effects = openEntry.getEffects();
-        openEntry.sealPayload(header);
+        openEntry.sealPayload(header, new byte[header.getSize() + effects.getSize() + 1]);
         effects.release();
         proposedEntries.add(openEntry);
         openEntry = new PendingEntry(effects);

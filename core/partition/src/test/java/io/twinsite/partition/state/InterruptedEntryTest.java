@@ -36,7 +36,7 @@ class InterruptedEntryTest {
         EntryCodec.writeHeader(expectedHeader, newHeader, writer);
         EntryCodec.writeEffect(new Effect.ReplaceMutation(mutation), writer);
 
-        assertThatThrownBy(() -> state.applyEntry(expectedIndex + 1, writer.toByteArray()))
+        assertThatThrownBy(() -> state.applyEntry(expectedIndex + 1, writer.getBuffer(), writer.getSize()))
                 .isInstanceOf(DamagedPartitionException.class);
 
         assertThat(storage.getAppliedIndex()).isEqualTo(expectedIndex);
@@ -66,12 +66,12 @@ class InterruptedEntryTest {
         EntryCodec.writeEffect(new Effect.AppendMutation(appended), writer);
         EntryCodec.writeEffect(new Effect.ReplaceMutation(stored), writer);
         long index = state.getStorage().getAppliedIndex() + 1;
-        assertThatThrownBy(() -> state.applyEntry(index, writer.toByteArray()))
+        assertThatThrownBy(() -> state.applyEntry(index, writer.getBuffer(), writer.getSize()))
                 .isInstanceOf(DamagedPartitionException.class);
 
         site.getKeyValueStore().putValue(chunkKey, chunk);
         state.reloadHeader();
-        state.applyEntry(index, writer.toByteArray());
+        state.applyEntry(index, writer.getBuffer(), writer.getSize());
 
         assertThat(log.readMutations(stored.sequence(), Integer.MAX_VALUE)).containsExactly(stored, appended);
     }

@@ -40,7 +40,7 @@ class ReleasedFormatTest {
         var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
 
         // Format version, no header difference, REMOVE_DOCUMENT, key "k".
-        state.applyEntry(2, convertEntry("01" + "00" + "04" + "016b"));
+        applyReleasedEntry(state, "01" + "00" + "04" + "016b");
 
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(CHANGE_SEQUENCE);
     }
@@ -51,7 +51,7 @@ class ReleasedFormatTest {
     void readsChangeSequenceOfRemoval(String entryHex) {
         var state = openReleasedState(HeaderField.DOCUMENT_COUNT);
 
-        state.applyEntry(2, convertEntry(entryHex));
+        applyReleasedEntry(state, entryHex);
 
         assertThat(state.getChangeFeed().getRemovedSequence()).isEqualTo(7);
     }
@@ -76,7 +76,8 @@ class ReleasedFormatTest {
         return writer.toByteArray();
     }
 
-    private static byte[] convertEntry(String entryHex) {
-        return ReleasedEntries.convertEntry(0, HexFormat.of().parseHex(entryHex));
+    private static void applyReleasedEntry(AppliedState state, String entryHex) {
+        byte[] entry = ReleasedEntries.convertEntry(0, HexFormat.of().parseHex(entryHex));
+        state.applyEntry(2, entry, entry.length);
     }
 }

@@ -5,6 +5,7 @@ import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,7 +18,13 @@ public final class FakeLog implements ReplicatedLog {
     private boolean isTransferring;
 
     @Override
-    public long propose(byte[] payload) {
+    public byte[] allocatePayload(int length) {
+        return new byte[length + 1];
+    }
+
+    @Override
+    public long propose(byte[] buffer, int length) {
+        byte[] payload = Arrays.copyOf(buffer, length);
         entries.add(payload);
         return entries.size();
     }
@@ -49,6 +56,10 @@ public final class FakeLog implements ReplicatedLog {
 
     public void setTransferringLeadership(boolean isTransferring) {
         this.isTransferring = isTransferring;
+    }
+
+    public List<byte[]> getEntries() {
+        return entries;
     }
 
     public byte[] getLastEntry() {

@@ -95,13 +95,13 @@ public final class TestSite {
         void applyCommittedEntries() {
             while (appliedIndex < log.commitIndex) {
                 byte[] payload = log.entries.get((int) appliedIndex);
-                long restoreIndex = payload.length == 0 ? 0 : partition.findRestoreIndex(payload);
+                long restoreIndex = payload.length == 0 ? 0 : partition.findRestoreIndex(payload, payload.length);
                 if (restoreIndex > 0) {
                     partition.restorePayloads(log.entries.subList((int) restoreIndex - 1, (int) appliedIndex).stream()
                             .filter(entry -> entry.length > 0)
                             .toList());
                 }
-                partition.apply(++appliedIndex, payload);
+                partition.apply(++appliedIndex, payload, payload.length);
             }
         }
 

@@ -10,6 +10,7 @@ import io.twinsite.partition.api.QueueListener;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.scheduler.WorkQueue;
 import java.util.function.Consumer;
@@ -56,6 +57,15 @@ public final class AdmissionController {
         /** Starts loading the request's document, and returns whether {@code onLoaded} will run, on any thread. */
         boolean prefetchDocument(Request request, Runnable onLoaded);
 
+        /** Starts to load the index slots of {@code key} into the processor's cache, and returns an arbitrary value. */
+        long loadIndexSlots(Key key);
+
+        /** See {@link io.twinsite.partition.Partition#trySubmit}. */
+        boolean trySubmitWrite(Key key, SmallWrite write, Consumer<Response> callback);
+
+        /** Returns whether any request that has started awaits its commit. */
+        boolean hasActiveRequests();
+
         /** Runs {@code action} as a later input of the shard. May be called from any thread. */
         void runLater(Runnable action);
 
@@ -72,8 +82,12 @@ public final class AdmissionController {
     private final Runnable startTask = this::startWaitingRequests;
     private long waitingBytes;
     private long requestCount;
-    private long responseCount;
+
+    private long unansweredCount;
     private boolean isTaskQueued;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
+    private long cacheLoadSink;
 
     /** A request that has not reached its partition. It runs once its document is in memory. */
     private final class PendingRequest implements Runnable {
@@ -105,7 +119,7 @@ public final class AdmissionController {
 
         @Override
         public void accept(Response response) {
-            responseCount++;
+            unansweredCount--;
             if (response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
                 host.countEvent(StoreCounter.OVERLOAD_REFUSALS);
             } else if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL) {
@@ -146,8 +160,9 @@ public final class AdmissionController {
     /** Requests for one key start in the order of their arrival. {@code callback} runs once. */
     public void submitRequest(Request request, Consumer<Response> callback) {
         requestCount++;
+        unansweredCount++;
         var pending = new PendingRequest(request, new CountingCallback(callback));
-        if (waitingRequests.isEmpty() && hasCapacity() && workQueue.hasBudget()) {
+        if (canStartNow()) {
             startRequest(pending);
         } else if (host.isUrgent(request)) {
             // A late release would delay the writes in the lock's queue, and could let the holder's token expire.
@@ -155,6 +170,20 @@ public final class AdmissionController {
             startRequest(pending);
         } else {
             enqueueRequest(pending);
+        }
+    }
+
+    /** Like {@link #submitRequest} for each request. Keeps no reference to {@code batch}. */
+    public void submitBatch(RequestBatch batch) {
+        // No branch depends on these loads, so the processor overlaps their cache misses.
+        for (int index = 0; index < batch.getRequestCount(); index++) {
+            cacheLoadSink += host.loadIndexSlots(batch.getSlot(index).getKey());
+        }
+        for (int index = 0; index < batch.getRequestCount(); index++) {
+            index = executeSmallWrites(batch, index);
+            if (index < batch.getRequestCount()) {
+                submitRequest(batch.getRequest(index), batch.getCallback(index));
+            }
         }
     }
 
@@ -172,12 +201,50 @@ public final class AdmissionController {
     }
 
     public boolean hasUnansweredRequests() {
-        return responseCount < requestCount;
+        return unansweredCount > 0 || host.hasActiveRequests();
     }
 
     /** Returns the delays of the requests that were queued. Thread-safe. */
     public LatencyHistogram getDelays() {
         return delays;
+    }
+
+    private boolean canStartNow() {
+        return waitingRequests.isEmpty() && hasCapacity() && workQueue.hasBudget();
+    }
+
+    /** Returns the index of the first request from {@code fromIndex} on that is no small write, or must wait or fail. */
+    private int executeSmallWrites(RequestBatch batch, int fromIndex) {
+        if (batch.getSlot(fromIndex).request != null || !waitingRequests.isEmpty()) {
+            return fromIndex;
+        }
+        workQueue.beginWork();
+        try {
+            int index = fromIndex;
+            while (index < batch.getRequestCount() && tryExecuteSmallWrite(batch.getSlot(index))) {
+                index++;
+            }
+            return index;
+        } finally {
+            workQueue.endWork();
+        }
+    }
+
+    // Such a write is never refused, and counts as active until its response, so its callback needs no counting.
+    private boolean tryExecuteSmallWrite(RequestBatch.Slot slot) {
+        Key key = slot.getKey();
+        if (slot.request != null
+                || !canStartNow()
+                || prefetches.hasWaitingRequest(key)
+                || largeWrites.hasWaitingRequest(key)
+                || !host.trySubmitWrite(key, slot.write, slot.getCallback())) {
+            return false;
+        }
+        requestCount++;
+        largeWrites.recordSmallRequest();
+        delayLimit.recordService();
+        workQueue.consumeBudget(RequestSizes.estimateHeapBytes(slot.write));
+        return true;
     }
 
     private boolean hasCapacity() {

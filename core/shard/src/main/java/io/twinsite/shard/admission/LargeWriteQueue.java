@@ -89,6 +89,10 @@ final class LargeWriteQueue {
         return waitingBytes > 0 && waitingCountsByKey.containsKey(key);
     }
 
+    void recordSmallRequest() {
+        hasSeenSmallRequest = true;
+    }
+
     /** Starts the waiting requests for {@code key} at once and in order, and refuses those beyond one turn's limit. */
     void flushKey(Key key) {
         if (!hasWaitingRequest(key)) {
@@ -138,7 +142,7 @@ final class LargeWriteQueue {
     private void startRequest(Request request, Consumer<Response> callback, int bodyBytes) {
         host.submitRequest(request, callback);
         if (bodyBytes < MIN_LARGE_BODY_BYTES) {
-            hasSeenSmallRequest = true;
+            recordSmallRequest();
             return;
         }
         windowUsedBytes += bodyBytes;

@@ -61,6 +61,18 @@ final class LargeWriteRouter {
         }
     }
 
+    boolean hasWaitingRequest(Key key) {
+        LargeWriteQueue holderQueue = holderQueues.get(key);
+        return pacedQueue.hasWaitingRequest(key)
+                || blockedKeyQueue.hasWaitingRequest(key)
+                || (holderQueue != null && holderQueue.hasWaitingRequest(key));
+    }
+
+    /** Signals a request that has started without {@link #submitRequest}. */
+    void recordSmallRequest() {
+        pacedQueue.recordSmallRequest();
+    }
+
     private int getPacedLimit() {
         return LargeWriteQueue.MAX_WAITING_BYTES - blockedKeyQueue.getWaitingBytes();
     }

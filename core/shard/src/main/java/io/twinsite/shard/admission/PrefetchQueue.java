@@ -53,12 +53,16 @@ final class PrefetchQueue {
         return waitingByKey.size() >= loadLimit || waitingCount >= MAX_WAITING_COUNT / 2;
     }
 
+    boolean hasWaitingRequest(Key key) {
+        return waitingCount > 0 && waitingByKey.containsKey(key);
+    }
+
     void runWhenLoaded(Request request, int sizeBytes, Runnable action) {
         Key key = request.key();
         if (waitingCount >= MAX_WAITING_COUNT || waitingBytes + sizeBytes > MAX_WAITING_BYTES) {
             runWaitingRequests(key, /* mayLoadAgain= */ false);
             action.run();
-        } else if (waitingByKey.containsKey(key) || tryStartLoad(request)) {
+        } else if (hasWaitingRequest(key) || tryStartLoad(request)) {
             waitingByKey
                     .computeIfAbsent(key, _ -> new ArrayList<>())
                     .add(new WaitingRequest(request, action, sizeBytes, monotonicClock.getAsLong()));

@@ -10,4 +10,7 @@ public interface RequestCallback extends Consumer<Response> {
 
     /** Signals that the request has ended its waits, and enters its partition. */
     default void onExecutionStarted() {}
+
+    /** Replaces {@link #onExecutionStarted} for a request that has executed without any wait. */
+    default void onExecutedOnArrival() {}
 }

@@ -2,6 +2,7 @@ package io.twinsite.shard.admission;
 
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.LeaderState;
 import java.util.List;
@@ -20,6 +21,10 @@ final class RequestSizes {
         }
         return sizeBytes
                 + (write.update() instanceof Update.Patch patch ? estimateAttributeBytes(patch.attributeEdits()) : 0);
+    }
+
+    static int estimateHeapBytes(SmallWrite write) {
+        return LeaderState.REQUEST_OVERHEAD_BYTES + write.getValueBytes();
     }
 
     static int getBodyBytes(Request request) {

@@ -40,7 +40,12 @@ public final class SpaceAdmission {
             return true;
         }
         boolean isDelete = request instanceof Request.Write write && write.update() instanceof Update.Delete;
-        return hasQuorumBelow(partition, isDelete ? SpaceLevel.EXHAUSTED : SpaceLevel.FULL);
+        return isDelete ? hasQuorumBelow(partition, SpaceLevel.EXHAUSTED) : canAdmitData(partition);
+    }
+
+    /** Returns whether the leader of {@code partition} may take a request that adds data. */
+    public boolean canAdmitData(int partition) {
+        return !site.hasFullNode() || hasQuorumBelow(partition, SpaceLevel.FULL);
     }
 
     public Failure createRefusal(int partition) {

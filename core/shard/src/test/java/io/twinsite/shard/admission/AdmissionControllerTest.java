@@ -10,6 +10,7 @@ import io.twinsite.partition.api.BodyEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.scheduler.ShardScheduler;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest implements AdmissionController.Host {
     private static final Key HOT_KEY = Key.of("pallet-7");
+    private static final Key COLD_KEY = Key.of("cold");
     private static final int TURN_MILLIS = 10;
     private static final int REQUESTS_PER_TURN = 200;
 
@@ -34,6 +36,8 @@ class AdmissionControllerTest implements AdmissionController.Host {
     private long nowNanos;
     private int freeSlotCount;
     private int keyCount;
+    private int smallWriteCount;
+    private final List<Runnable> loads = new ArrayList<>();
     private long refusalCount;
 
     private final class Call implements RequestCallback {
@@ -61,6 +65,51 @@ class AdmissionControllerTest implements AdmissionController.Host {
             isStarted = true;
             delayMillis = NANOSECONDS.toMillis(nowNanos - arrivalNanos);
         }
+    }
+
+    @Test
+    void queuesCopiesOfSmallWritesThatExceedCapacity() {
+        var batch = new RequestBatch();
+        List.of("first", HOT_KEY.toString(), "third", "fourth", "fifth")
+                .forEach(name -> addSmallPut(batch, Key.of(name)));
+        freeSlotCount = 3;
+
+        controller.submitBatch(batch);
+        batch.clear();
+        runLoad(1, 0);
+
+        assertThat(smallWriteCount).isEqualTo(2);
+        assertThat(startedRequests)
+                .extracting(request -> new Key(((Update.Put) ((Request.Write) request).update()).body()).toString())
+                .containsExactly("first", HOT_KEY.toString(), "third", "fourth", "fifth");
+        assertThat(controller.getRequestCount()).isEqualTo(5);
+    }
+
+    @Test
+    void keepsSmallWriteBehindLoadOfItsKey() {
+        var batch = new RequestBatch();
+        batch.addRequest(new Request.Get(COLD_KEY, true), new Call());
+        addSmallPut(batch, COLD_KEY);
+        freeSlotCount = 2;
+
+        controller.submitBatch(batch);
+        loads.getFirst().run();
+
+        assertThat(startedRequests).hasExactlyElementsOfTypes(Request.Get.class, Request.Write.class);
+    }
+
+    @Test
+    void keepsSmallWriteBehindLargeWriteOfItsKey() {
+        var batch = new RequestBatch();
+        var largePut = new Update.Put(0, new byte[2 << 20]);
+        batch.addRequest(new Request.Write(Key.of("other"), largePut, Condition.NONE), new Call());
+        batch.addRequest(new Request.Write(COLD_KEY, largePut, Condition.NONE), new Call());
+        addSmallPut(batch, COLD_KEY);
+        freeSlotCount = 3;
+
+        controller.submitBatch(batch);
+
+        assertThat(startedRequests).extracting(Request::key).containsExactly(Key.of("other"));
     }
 
     @Test
@@ -224,6 +273,26 @@ class AdmissionControllerTest implements AdmissionController.Host {
     }
 
     @Override
+    public boolean trySubmitWrite(Key key, SmallWrite write, Consumer<Response> callback) {
+        if (isBlocked(key)) {
+            return false;
+        }
+        smallWriteCount++;
+        submitRequest(write.toRequest(key), callback);
+        return true;
+    }
+
+    @Override
+    public boolean hasActiveRequests() {
+        return false;
+    }
+
+    @Override
+    public long loadIndexSlots(Key key) {
+        return 0;
+    }
+
+    @Override
     public boolean hasCapacity() {
         return freeSlotCount > 0;
     }
@@ -246,7 +315,7 @@ class AdmissionControllerTest implements AdmissionController.Host {
 
     @Override
     public boolean prefetchDocument(Request request, Runnable onLoaded) {
-        return false;
+        return request.equals(new Request.Get(COLD_KEY, true)) && loads.add(onLoaded);
     }
 
     @Override
@@ -282,5 +351,11 @@ class AdmissionControllerTest implements AdmissionController.Host {
     @Override
     public long getMonotonicNanos() {
         return nowNanos;
+    }
+
+    /** The body is the key. */
+    private void addSmallPut(RequestBatch batch, Key key) {
+        batch.getValues().writeRaw(key.getBytes(), 0, key.getBytes().length);
+        batch.addSmallWrite(key, new Call()).setPut(Condition.NONE, 0, key.getBytes().length);
     }
 }

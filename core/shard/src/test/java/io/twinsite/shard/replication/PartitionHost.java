@@ -128,7 +128,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     }
 
     @Override
-    public long propose(byte[] payload) {
+    public long propose(byte[] payload, int length) {
         proposals.add(payload);
         return partition.getAppliedIndex() + proposals.size();
     }
@@ -340,7 +340,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();
-        partition.apply(partition.getAppliedIndex() + 1, new byte[0]);
+        partition.apply(partition.getAppliedIndex() + 1, new byte[0], 0);
         partition.onLeadershipAcquired(partition.getAppliedIndex());
         TargetStore target = new PartitionTargetStore(partition, () -> true, InboundThrottle.NONE);
         replicator.startPartition(
@@ -381,7 +381,8 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
 
     private void commitProposals(int count) {
         for (int remaining = count; remaining > 0; remaining--) {
-            partition.apply(partition.getAppliedIndex() + 1, proposals.removeFirst());
+            byte[] payload = proposals.removeFirst();
+            partition.apply(partition.getAppliedIndex() + 1, payload, payload.length);
         }
     }
 

@@ -133,7 +133,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
      * Reads the memory that a lookup of {@code position} needs, and returns an arbitrary value. The shard thread may
      * call it without the monitor, because no other thread resizes a slice.
      */
-    long loadCacheLines(long position) {
+    public long loadCacheLines(long position) {
         return getSlice(position).readHomeSlots(position);
     }
 

@@ -73,6 +73,11 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
+    public long loadIndexSlots(Key key) {
+        return backing.loadIndexSlots(key);
+    }
+
+    @Override
     public boolean isOnlyLocalAttribute(Key key, String name) {
         return !holdsAttributes(key) && backing.isOnlyLocalAttribute(key, name);
     }

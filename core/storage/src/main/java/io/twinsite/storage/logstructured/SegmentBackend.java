@@ -131,6 +131,11 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public long loadIndexSlots(Key key) {
+            return shared.indexes().get(partition).loadCacheLines(ScanOrder.getPosition(key));
+        }
+
+        @Override
         public boolean isOnlyLocalAttribute(Key key, String name) {
             return getIndex().isOnlyLocalAttribute(ScanOrder.getPosition(key), computeFingerprint(key), name);
         }

@@ -141,9 +141,14 @@ public final class ShardLog {
 
     /** Writes an entry at {@code index} in [firstIndex, lastIndex + 1], and discards every later entry. */
     public void appendEntry(int groupId, long index, long term, int type, byte[] payload) {
+        appendEntry(groupId, index, term, type, payload, payload.length);
+    }
+
+    /** Appends an entry whose payload is the first {@code length} bytes of {@code buffer}. */
+    public void appendEntry(int groupId, long index, long term, int type, byte[] buffer, int length) {
         GroupIndex group = getGroup(groupId);
         validateIndex(groupId, index, group.getBaseIndex() + 1, group.getLastIndex() + 1);
-        int offset = openBatch.addEntry(groupId, index, term, type, payload);
+        int offset = openBatch.addEntry(groupId, index, term, type, buffer, length);
         group.appendEntry(index, term, WalAddress.encodePendingAddress(getSubmittedBatchNumber() + 1, offset));
         // If the commits at the start of a term are lost, only a later state record identifies the term's entries.
         long entryCount = index - group.getLastTermStartIndex();
@@ -318,7 +323,7 @@ public final class ShardLog {
         }
         WalEntry entry = WalAddress.isPending(group.getAddress(index)) ? null : readEntry(groupId, index);
         if (entry != null) {
-            openBatch.addEntry(groupId, index, entry.term(), entry.type(), entry.payload());
+            openBatch.addEntry(groupId, index, entry.term(), entry.type(), entry.payload(), entry.payload().length);
         }
     }
 

@@ -86,7 +86,7 @@ final class WalBatch {
     }
 
     /** Returns the offset that {@link RecordVisitor#visitEntry} reports for the new record. */
-    int addEntry(int groupId, long index, long term, int type, byte[] payload) {
+    int addEntry(int groupId, long index, long term, int type, byte[] buffer, int length) {
         addIndexRecord(ENTRY, groupId, index, term);
         int offset = records.getSize();
         if (entryLocatorCount == entryLocators.length) {
@@ -94,7 +94,7 @@ final class WalBatch {
         }
         entryLocators[entryLocatorCount++] = (long) groupId << Integer.SIZE | offset;
         entryLocators[entryLocatorCount++] = index;
-        addPayload(type, payload);
+        addPayload(type, buffer, length);
         return offset;
     }
 
@@ -102,7 +102,7 @@ final class WalBatch {
     int addCopy(int groupId, long index, WalEntry entry) {
         addIndexRecord(COPY, groupId, index, entry.term());
         int offset = records.getSize();
-        addPayload(entry.type(), entry.payload());
+        addPayload(entry.type(), entry.payload(), entry.payload().length);
         return offset;
     }
 
@@ -182,10 +182,10 @@ final class WalBatch {
         durableAddress = NOT_DURABLE;
     }
 
-    private void addPayload(int type, byte[] payload) {
+    private void addPayload(int type, byte[] buffer, int length) {
         records.writeByte(type);
-        records.writeInt(payload.length);
-        records.writeRaw(payload, 0, payload.length);
+        records.writeInt(length);
+        records.writeRaw(buffer, 0, length);
     }
 
     private void addIndexRecord(int recordType, int groupId, long index, long term) {

@@ -17,6 +17,7 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
 import java.time.Duration;
@@ -43,7 +44,7 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
         var storage = new MemoryEngine(EngineOptions.createDefault(1, 1)).getShard(0);
         context = new ShardContext(Site.EAST, this, new SplittableRandom(1), SETTINGS, storage, dictionaries, _ -> {});
         partition = new Partition(0, context, this);
-        partition.apply(++lastIndex, new byte[0]);
+        partition.apply(++lastIndex, new byte[0], 0);
         partition.onLeadershipAcquired(1);
     }
 
@@ -60,9 +61,9 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     }
 
     @Override
-    public long propose(byte[] payload) {
+    public long propose(byte[] payload, int length) {
         long index = ++lastIndex;
-        completions.add(() -> partition.apply(index, payload));
+        completions.add(() -> partition.apply(index, payload, payload.length));
         return index;
     }
 
@@ -87,13 +88,22 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     }
 
     @Override
-    public EventExecutor getShardExecutor(int partitionIndex) {
+    public int getShardCount() {
+        return 1;
+    }
+
+    @Override
+    public EventExecutor getShardExecutor(int shardIndex) {
         return ImmediateEventExecutor.INSTANCE;
     }
 
     @Override
-    public void submitRequest(Request request, Consumer<Response> callback) {
-        completions.add(() -> partition.submit(request, callback));
+    public void submitBatch(int shardIndex, RequestBatch batch) {
+        for (int index = 0; index < batch.getRequestCount(); index++) {
+            Request request = batch.getRequest(index);
+            Consumer<Response> callback = batch.getCallback(index);
+            completions.add(() -> partition.submit(request, callback));
+        }
     }
 
     @Override

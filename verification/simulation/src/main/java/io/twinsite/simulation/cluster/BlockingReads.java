@@ -7,8 +7,13 @@ import java.util.Set;
 /** Fails a run in which a shard reads data that is not in the page cache. Each process starts with an empty one. */
 final class BlockingReads {
     private static final String SIMULATION_PACKAGE = "io.twinsite.simulation.";
-    private static final Set<String> TURN_METHODS =
-            Set.of("Shard.submitRequest", "Shard.receiveFrame", "Shard.onWalSynced", "Shard.tick", "Shard.flush");
+    private static final Set<String> TURN_METHODS = Set.of(
+            "Shard.submitRequest",
+            "Shard.submitBatch",
+            "Shard.receiveFrame",
+            "Shard.onWalSynced",
+            "Shard.tick",
+            "Shard.flush");
     private static final Set<String> BLOCKING_METHODS = Set.of(
             // Requests that were held for a handshake or a repair are not loaded again.
             "StaleReadGuard.releaseRequests",

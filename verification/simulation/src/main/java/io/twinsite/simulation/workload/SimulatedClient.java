@@ -103,7 +103,7 @@ final class SimulatedClient {
         process.queueInput(
                 partition,
                 0,
-                shard -> shard.submitRequest(request, response -> {
+                shard -> RequestSubmitter.submitRequest(shard, request, response -> {
                     var status = shard.getRaft().getStatus(partition);
                     completeRequest(
                             pending, response, status == null ? null : Branch.of(new GroupId(site, partition), status));

@@ -1,0 +1,108 @@
+package io.twinsite.server.kv;
+
+import io.netty.buffer.ByteBuf;
+import io.twinsite.partition.api.Response;
+import io.twinsite.protocol.kv.KvFrame;
+import io.twinsite.protocol.kv.KvHeader;
+import io.twinsite.protocol.kv.KvMagic;
+import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.protocol.kv.OutgoingFrame;
+import io.twinsite.server.shard.ShardLatencies.Stage;
+import io.twinsite.server.shard.TimedCallback;
+import io.twinsite.shard.admission.RequestBatch;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One document command from its decoding to its response. For a successful write, it is that response's frame too. */
+final class KvCall extends TimedCallback implements OutgoingFrame {
+    /** What a request holds while it waits for its response. By then the store accounts for its body. */
+    static final int PENDING_BYTES = 128;
+
+    private final RequestDispatcher dispatcher;
+    private final ResponseOptions options;
+    private final int opcode;
+    private final int opaque;
+    private final int frameBytes;
+    private @Nullable PathLookup lookup;
+    private boolean hasZeroToken;
+    private Response.@Nullable Written written;
+
+    /** The connection's account must hold {@code frameBytes} and {@link #getPendingBytes} for this call. */
+    KvCall(RequestDispatcher dispatcher, @Nullable Stage stage, int opcode, int opaque, int frameBytes) {
+        super(stage, dispatcher.getReadNanos());
+        this.dispatcher = dispatcher;
+        this.options = dispatcher.getResponseOptions();
+        this.opcode = opcode;
+        this.opaque = opaque;
+        this.frameBytes = frameBytes;
+    }
+
+    /** Releases the frames of {@code batch}, with one update of an account for each run of its requests. */
+    static void releaseQueuedBytes(RequestBatch batch) {
+        long runBytes = 0;
+        for (int index = 0; index < batch.getRequestCount(); index++) {
+            var call = (KvCall) batch.getCallback(index);
+            runBytes += call.frameBytes;
+            if (index + 1 == batch.getRequestCount()
+                    || !call.dispatcher.equals(((KvCall) batch.getCallback(index + 1)).dispatcher)) {
+                call.dispatcher.getAccount().releaseBytes(runBytes);
+                runBytes = 0;
+            }
+        }
+    }
+
+    /** Sets the paths to extract from the document. */
+    void setLookup(@Nullable PathLookup newLookup) {
+        lookup = newLookup;
+    }
+
+    /** Sets whether the command names only local attributes, so that its mutation token is zero. */
+    void setHasZeroToken(boolean isZero) {
+        hasZeroToken = isZero;
+    }
+
+    int getPendingBytes() {
+        return PENDING_BYTES + (lookup == null ? 0 : frameBytes);
+    }
+
+    ResponseEncoder createEncoder() {
+        return new ResponseEncoder(new ReplyFactory(opcode, opaque), lookup, options, hasZeroToken);
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return dispatcher.isClosed();
+    }
+
+    @Override
+    protected void handleResponse(Response response) {
+        if (response instanceof Response.Written success) {
+            written = success;
+        }
+        dispatcher.completeCall(this, response);
+    }
+
+    @Override
+    public int getSizeBytes() {
+        return KvHeader.SIZE_BYTES + options.getWriteExtrasBytes();
+    }
+
+    @Override
+    public void writeTo(ByteBuf output) {
+        var response = Objects.requireNonNull(written);
+        int extrasBytes = options.getWriteExtrasBytes();
+        new KvHeader(
+                        KvMagic.RESPONSE,
+                        opcode,
+                        KvFrame.DATATYPE_RAW,
+                        KvStatus.SUCCESS,
+                        opaque,
+                        response.cas(),
+                        0,
+                        extrasBytes,
+                        0,
+                        0)
+                .writeTo(output);
+        options.writeExtras(response, hasZeroToken, output);
+    }
+}

@@ -1,0 +1,90 @@
+package io.twinsite.server.kv;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.shard.admission.RequestBatch;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the requests that one event loop reads in one poll of its sockets, and passes them to each shard as a batch.
+ * Confined to that loop, except that a batch returns from the thread of its shard.
+ */
+final class RequestBatcher {
+    /** A new batch grows with its requests, so only the idle ones need a limit. */
+    private static final int MAX_IDLE_BYTES = 2 << 20;
+
+    private final KvBackend backend;
+    private final EventExecutor eventLoop;
+    private final @Nullable RequestBatch[] openBatches;
+    private final ArrayDeque<RequestBatch> idleBatches = new ArrayDeque<>();
+    private final Runnable submitTask = this::submitOpenBatches;
+    private boolean isSubmitScheduled;
+
+    RequestBatcher(KvBackend backend, EventExecutor eventLoop) {
+        this.backend = backend;
+        this.eventLoop = eventLoop;
+        openBatches = new RequestBatch[backend.getShardCount()];
+    }
+
+    /** Returns a batch with room for one request for {@code partition}, whose callback must be a {@link KvCall}. */
+    RequestBatch getOpenBatch(int partition) {
+        int shardIndex = partition % openBatches.length;
+        RequestBatch batch = openBatches[shardIndex];
+        if (batch != null && !batch.isFull()) {
+            return batch;
+        }
+        submitOpenBatch(shardIndex);
+        if (!isSubmitScheduled) {
+            isSubmitScheduled = true;
+            eventLoop.execute(submitTask);
+        }
+        batch = takeBatch();
+        openBatches[shardIndex] = batch;
+        return batch;
+    }
+
+    // The other shards get their batches first, so that they work while this one does.
+    private void submitOpenBatches() {
+        isSubmitScheduled = false;
+        for (int shardIndex = 0; shardIndex < openBatches.length; shardIndex++) {
+            if (openBatches[shardIndex] != null
+                    && !backend.getShardExecutor(shardIndex).inEventLoop()) {
+                submitOpenBatch(shardIndex);
+            }
+        }
+        for (int shardIndex = 0; shardIndex < openBatches.length; shardIndex++) {
+            submitOpenBatch(shardIndex);
+        }
+    }
+
+    private void submitOpenBatch(int shardIndex) {
+        RequestBatch batch = openBatches[shardIndex];
+        if (batch == null) {
+            return;
+        }
+        openBatches[shardIndex] = null;
+        EventExecutor shardExecutor = backend.getShardExecutor(shardIndex);
+        if (shardExecutor.inEventLoop()) {
+            executeBatch(shardIndex, batch);
+        } else {
+            shardExecutor.execute(() -> executeBatch(shardIndex, batch));
+        }
+    }
+
+    private void executeBatch(int shardIndex, RequestBatch batch) {
+        KvCall.releaseQueuedBytes(batch);
+        backend.submitBatch(shardIndex, batch);
+        batch.clear();
+        returnBatch(batch);
+    }
+
+    private synchronized RequestBatch takeBatch() {
+        return idleBatches.isEmpty() ? new RequestBatch() : idleBatches.removeLast();
+    }
+
+    private synchronized void returnBatch(RequestBatch batch) {
+        if (idleBatches.size() < MAX_IDLE_BYTES / RequestBatch.MAX_RETAINED_BYTES) {
+            idleBatches.addLast(batch);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.twinsite.server.kv;
+
+import io.netty.buffer.ByteBuf;
+import io.twinsite.partition.api.Response;
+import io.twinsite.protocol.kv.KvFeature;
+
+/**
+ * What a client's {@code HELLO} has selected of the responses' format.
+ *
+ * @param includeVector whether the client negotiated {@link KvFeature#VERSION_VECTORS}
+ * @param includeToken whether the client negotiated {@link KvFeature#MUTATION_TOKENS}
+ * @param hasExtendedErrors whether the client negotiated {@link KvFeature#EXTENDED_ERRORS}
+ */
+record ResponseOptions(boolean includeVector, boolean includeToken, boolean hasExtendedErrors, boolean isJavaSdk) {
+    static final ResponseOptions DEFAULTS = new ResponseOptions(false, false, false, false);
+    static final int VECTOR_BYTES = 2 * Long.BYTES;
+
+    private static final int TOKEN_BYTES = 2 * Long.BYTES;
+
+    int getWriteExtrasBytes() {
+        return (includeToken ? TOKEN_BYTES : 0) + (includeVector ? VECTOR_BYTES : 0);
+    }
+
+    /** Writes the {@link #getWriteExtrasBytes} of the response to a write. */
+    void writeExtras(Response.Written written, boolean hasZeroToken, ByteBuf output) {
+        if (includeToken) {
+            output.writeLong(0)
+                    .writeLong(
+                            hasZeroToken || written.imported()
+                                    ? 0
+                                    : written.version().timestamp());
+        }
+        if (includeVector) {
+            output.writeLong(written.vector().east()).writeLong(written.vector().west());
+        }
+    }
+}
