@@ -43,7 +43,7 @@ public final class LostDocuments {
     }
 
     public boolean isLost(long position) {
-        return lossByPosition.containsKey(position);
+        return !lossByPosition.isEmpty() && lossByPosition.containsKey(position);
     }
 
     /** Returns whether the document is lost, and every replica has answered without its metadata. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingEntry {
     private static final byte[] NO_PAYLOAD = {};
 
-    final List<CommitListener> listeners = new ArrayList<>(0);
+    final List<CommitListener> listeners = new ArrayList<>();
     final List<Effect.SetRecord> tableEffects = new ArrayList<>(0);
 
     /** What the entry is charged to the shard's memory. */
