@@ -36,6 +36,11 @@ Two mechanisms made that worse:
 
 In a third run, under `bench` and its history check, the receiver was killed during its catch-up, and then a source. No snapshot was sent, and no promise was violated.
 
+| Other case | Result |
+|---|---|
+| A node with 99% of its data, and one with an empty disk, at a load average of 170 | 187 MB in 31 s, and 503 MB in 29 s, each including the start |
+| `verification/reproductions/snapshot_repeats_under_writes.py` | One snapshot |
+
 A restart read each sector three times. For 640 MiB of 16 KiB commits in a new JVM, three alternating runs:
 
 | Recovery | CPU seconds | Allocated |
@@ -46,7 +51,9 @@ A restart read each sector three times. For 640 MiB of 16 KiB commits in a new J
 
 ## The catch-up's rate
 
-The aim of a tenth of the absence is not met here. After the absence of 50 s, the node took 12 s to start and 13 s to catch up. Applying entries was 70% of its shards' samples, in a JVM that had just started, and reading the log back was 14% of a leader's. So the apply path and the start set the rate, not the window or the log.
+The aim of a tenth of the absence is not met here. After the absence of 50 s, the node took 12 s to start and 13 s to catch up. Applying entries was 70% of its shards' samples, in a JVM that had just started, and reading the log back was 14% of a leader's.
+
+In another run, a node received 500,000 missed writes (175 MB) in 8 s, after a start of 13 s. Its two shards computed for 3.2 s of that and waited 10 s for a CPU. That is about 6 µs per write in a cold JVM. Extrapolated to the 37,500 writes/s that a node stores at the target, two shards would need an eighth of the absence, plus the imports and the start. So the next gains are in the apply path and the start, not in the window or the log.
 
 ## What failed
 
@@ -60,4 +67,4 @@ The aim of a tenth of the absence is not met here. After the absence of 50 s, th
 | `write-ahead log segment is damaged and will be retired` | A retired segment's file was closed before it left the set. A scrub step in between failed to read it, and still found it there |
 | `moved all records of a suspect segment` | The install of a snapshot clears a partition, whose records counted as live until the next flush. The scrub and the compactor found no index entry for those bytes |
 
-Both were found by reading and reproduced in tests. Neither lost data. The logs of the run that showed them were not available to confirm that they had no other cause.
+Both were found by reading and reproduced in tests. A scrub in a tight loop beside a writer with 1 MiB segments raised the first alarm 21 times in 25 s with 0.3.0, and never with the fix. That run also read back every commit, and found no stale page beside the `O_DIRECT` writes, which was the other suspect. Neither alarm lost data. The logs of the run that showed them were not available to confirm that they had no other cause.

@@ -24,7 +24,7 @@ on an idle machine.
 
 ## What remains
 
-Neither of these was attempted. `SnapshotRateTest` has a test of each, which is expected to fail.
+[Log retention](log-retention.md) has since ended the first case, and replaced the higher rate. `SnapshotRateTest` has a test of the second, which is expected to fail.
 
 | Case | What a fix needs |
 |---|---|

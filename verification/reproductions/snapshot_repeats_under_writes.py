@@ -1,6 +1,6 @@
-"""A replica needs one snapshot after another, because the leader's log is recycled during each transfer and install.
+"""Checks that the leader's log outlasts a snapshot's transfer and install, although it grows far beyond wal_size.
 
-The bug, a known issue, shows if a third snapshot is installed. --control writes nothing meanwhile.
+The bug of release 0.3.0 shows if a third snapshot is installed. --control writes nothing meanwhile.
 """
 
 import argparse
