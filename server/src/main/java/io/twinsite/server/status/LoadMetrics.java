@@ -1,6 +1,7 @@
 package io.twinsite.server.status;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.gateway.Blocking;
@@ -10,10 +11,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Exports the time that each class of work takes on a node's shards, and the refusals of its ports. */
+/** Exports the time that each class of work takes on a node's shards, their memory budgets, and the refusals of its ports. */
 final class LoadMetrics {
     private LoadMetrics() {}
 
@@ -31,7 +33,27 @@ final class LoadMetrics {
                     Duration.ofNanos(
                             MetricWriter.sumValues(shardTimes.stream(), times -> times.getOrDefault(workClass, 0L))));
         }
+        metrics.addGauges(
+                "memory_used_bytes",
+                "Reservations in a memory budget, summed over the shards.",
+                "budget",
+                sumBudgets(services, MemoryBudget::getUsedBytes));
+        metrics.addGauges(
+                "memory_limit_bytes",
+                "The limit of a memory budget, summed over the shards.",
+                "budget",
+                sumBudgets(services, MemoryBudget::getLimitBytes));
         return metrics.buildSnapshots();
+    }
+
+    private static Map<String, Number> sumBudgets(NodeServices services, Function<MemoryBudget, Long> getter) {
+        var bytesByPath = new TreeMap<String, Long>();
+        Blocking.awaitResult(services.shards()
+                        .callAllShards(shard ->
+                                shard.getStoreContext().getResourceLimits().getMemory().listDescendants().stream()
+                                        .collect(Collectors.toMap(MemoryBudget::getPath, getter))))
+                .forEach(shardBytes -> shardBytes.forEach((path, bytes) -> bytesByPath.merge(path, bytes, Long::sum)));
+        return Map.copyOf(bytesByPath);
     }
 
     private static Map<WorkClass, Long> getNanosByClass(Shard shard) {

@@ -32,7 +32,7 @@ final class ScanAdmission {
 
     // A committed page stays on the heap until the engine flushes the mutation log.
     boolean canSendPage() {
-        return context.getMergeScanBytes().isAvailable()
+        return context.getResourceLimits().getMergeScans().hasCapacity()
                 && untrimmedBytes == 0
                 && context.getStorage().hasRoomFor(/* pendingBytes= */ 0, HEADROOM_BYTES)
                 && getSpace() != MergeSpace.NONE;
@@ -50,10 +50,10 @@ final class ScanAdmission {
     /** Charges the mutation that was appended last. */
     void chargeDocument(long contentBytes, boolean isLogged) {
         long sizeBytes = LeaderState.REQUEST_OVERHEAD_BYTES + contentBytes;
-        var budget = context.getMergeScanBytes();
-        budget.acquire(sizeBytes);
+        var budget = context.getResourceLimits().getMergeScans();
+        budget.reserveBytes(sizeBytes);
         if (isLogged) {
-            state.addCommitListener(CommitListener.ofEitherOutcome(() -> budget.release(sizeBytes)));
+            state.addCommitListener(CommitListener.ofEitherOutcome(() -> budget.releaseBytes(sizeBytes)));
             return;
         }
         if (untrimmedBytes == 0) {
@@ -76,7 +76,7 @@ final class ScanAdmission {
             schedulePoll();
             return;
         }
-        context.getMergeScanBytes().release(untrimmedBytes);
+        context.getResourceLimits().getMergeScans().releaseBytes(untrimmedBytes);
         untrimmedBytes = 0;
         trimListener.run();
     }

@@ -3,6 +3,7 @@ package io.twinsite.partition.shard;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.storage.ShardStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +24,22 @@ public final class ResourceLimits {
     /** A loser of a few bytes may copy a winner of 20 MiB, which no limit on requests or frames accounts for. */
     private static final long MAX_PENDING_WINNER_BYTES = 8 << 20;
 
+    /** The shard's memory is this multiple of its limit for uncommitted entries. */
+    private static final int UNCOMMITTED_DIVISOR = 8;
+
     /** A holder's write of up to this size has a higher limit, which large ones cannot use up. */
     private static final int MAX_SMALL_RELEASE_BYTES = 64 << 10;
 
     private final StoreSettings settings;
     private final ShardStorage storage;
     private final DrainBudget drainBudget = new DrainBudget();
-    private long pendingBytes;
+    private final MemoryBudget memory;
+    private final MemoryBudget uncommitted;
+
+    private final MemoryBudget drains;
+    private final MemoryBudget mergeScans;
+    private final MemoryBudget fragments;
     private long pendingWinnerBytes;
-    private long pendingDrainBytes;
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
@@ -40,6 +48,26 @@ public final class ResourceLimits {
     ResourceLimits(StoreSettings settings, ShardStorage storage) {
         this.settings = settings;
         this.storage = storage;
+        memory = MemoryBudget.createRoot("shard", UNCOMMITTED_DIVISOR * settings.maxPendingBytes());
+        uncommitted = memory.createChild("uncommitted", UNCOMMITTED_DIVISOR);
+        drains = uncommitted.createChild("lock_drains", 4);
+        mergeScans = uncommitted.createChild("merge_scans", 8);
+        fragments = memory.createChild("entry_fragments", 32);
+    }
+
+    /** Returns the root of the shard's budgets. */
+    public MemoryBudget getMemory() {
+        return memory;
+    }
+
+    /** Returns the memory for the documents of merge scans, until their commit or trim. */
+    public MemoryBudget getMergeScans() {
+        return mergeScans;
+    }
+
+    /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */
+    public MemoryBudget getFragments() {
+        return fragments;
     }
 
     public DrainBudget getDrainBudget() {
@@ -47,16 +75,16 @@ public final class ResourceLimits {
     }
 
     public long getPendingBytes() {
-        return pendingBytes;
+        return uncommitted.getUsedBytes();
     }
 
     /** Returns whether background work may add uncommitted entries without causing refusals. */
     public boolean hasSpareMemory() {
-        return pendingBytes < settings.maxPendingBytes() / 4;
+        return getPendingBytes() < settings.maxPendingBytes() / 4;
     }
 
     public void addPendingBytes(long deltaBytes) {
-        pendingBytes += deltaBytes;
+        uncommitted.reserveBytes(deltaBytes);
     }
 
     /** Returns whether another conflict winner's content may be copied into an uncommitted entry. */
@@ -70,11 +98,11 @@ public final class ResourceLimits {
 
     /** Returns whether the queue of a large document may add another batch to the uncommitted entries. */
     public boolean hasDrainCapacity() {
-        return pendingDrainBytes < settings.maxPendingBytes() / 4;
+        return drains.hasCapacity();
     }
 
     public void addPendingDrainBytes(long deltaBytes) {
-        pendingDrainBytes += deltaBytes;
+        drains.reserveBytes(deltaBytes);
     }
 
     /** Counts the requests that wait for a commit or a read-index. Those from a lock's queue do not count. */
@@ -97,14 +125,14 @@ public final class ResourceLimits {
 
     /** Returns whether another request may start now. */
     public boolean hasCapacity() {
-        return activeRequestCount < MAX_ACTIVE_REQUESTS && pendingBytes < settings.maxPendingBytes();
+        return activeRequestCount < MAX_ACTIVE_REQUESTS && uncommitted.hasCapacity();
     }
 
     public @Nullable Failure checkRead() {
-        return pendingBytes < settings.maxPendingBytes()
+        return uncommitted.hasCapacity()
                 ? null
                 : refuseOverload("too many requests are in progress: pending_bytes=%d, limit=%d"
-                        .formatted(pendingBytes, settings.maxPendingBytes()));
+                        .formatted(getPendingBytes(), settings.maxPendingBytes()));
     }
 
     public void addReadBytes(long byteCount) {
@@ -132,8 +160,8 @@ public final class ResourceLimits {
     /** Checks a holder's write or unlock that logs about {@code sizeBytes}. Other requests cannot use up its limit. */
     public @Nullable Failure checkRelease(int sizeBytes) {
         boolean hasCapacity = sizeBytes <= MAX_SMALL_RELEASE_BYTES
-                ? pendingBytes < 3 * settings.maxPendingBytes()
-                : pendingBytes + sizeBytes < 2 * settings.maxPendingBytes() && !storage.isUnderPressure();
+                ? getPendingBytes() < 3 * settings.maxPendingBytes()
+                : getPendingBytes() + sizeBytes < 2 * settings.maxPendingBytes() && !storage.isUnderPressure();
         return sizeBytes == 0 || hasCapacity ? null : checkWrite();
     }
 

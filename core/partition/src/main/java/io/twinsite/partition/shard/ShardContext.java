@@ -20,11 +20,6 @@ import java.util.random.RandomGenerator;
 public final class ShardContext {
     private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
 
-    /** Merges may use this fraction of the memory for uncommitted entries. */
-    private static final int MERGE_SCAN_DIVISOR = 8;
-
-    /** The incomplete entries of followers may use this fraction of that size, in addition. */
-    private static final int FRAGMENT_DIVISOR = 4;
 
     private final Site site;
     private final NodeClock clock;
@@ -38,9 +33,7 @@ public final class ShardContext {
     private final TimerQueue timers;
     private final ResourceLimits resourceLimits;
     private final DeferredReplies deferredReplies;
-    private final Budget mergeScanBytes;
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
-    private final Budget fragmentBytes;
     private final FollowerPriority followerPriority;
     private final Budget salvageSlots = new Budget(1);
     private final ChangeRings changeRings;
@@ -78,8 +71,6 @@ public final class ShardContext {
         this.resourceLimits = new ResourceLimits(settings, storage);
         this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
-        this.mergeScanBytes = new Budget(settings.maxPendingBytes() / MERGE_SCAN_DIVISOR);
-        this.fragmentBytes = new Budget(settings.maxPendingBytes() / FRAGMENT_DIVISOR);
         this.followerPriority = new FollowerPriority(clock);
         this.changeRings = ChangeRings.open(storage, settings.changeFeedBytes());
     }
@@ -211,22 +202,12 @@ public final class ShardContext {
         return deferredReplies;
     }
 
-    /** Returns the memory for the documents that merges have read and not yet committed to their streams. */
-    public Budget getMergeScanBytes() {
-        return mergeScanBytes;
-    }
-
     public void setMergeSpaceFinder(IntFunction<MergeSpace> mergeSpaceFinder) {
         this.mergeSpaceFinder = mergeSpaceFinder;
     }
 
     public MergeSpace getMergeSpace(int partition) {
         return mergeSpaceFinder.apply(partition);
-    }
-
-    /** Returns the memory for the fragments that followers have applied, and whose entries are incomplete. */
-    public Budget getFragmentBytes() {
-        return fragmentBytes;
     }
 
     /** Counts the salvages that hold fragments of a log entry. */

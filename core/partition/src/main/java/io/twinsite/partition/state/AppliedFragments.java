@@ -1,6 +1,6 @@
 package io.twinsite.partition.state;
 
-import io.twinsite.raft.flow.Budget;
+import io.twinsite.scheduler.MemoryBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppliedFragments {
     private final EntryFragments fragments = new EntryFragments();
-    private final Budget budget;
+    private final MemoryBudget budget;
     private long firstIndex;
     private int entryBytes;
     private int reservedBytes;
 
-    AppliedFragments(Budget budget) {
+    AppliedFragments(MemoryBudget budget) {
         this.budget = budget;
     }
 
@@ -46,9 +46,9 @@ public final class AppliedFragments {
 
     /** Returns the entry that the payload at {@code index} is or completes, or null. */
     public byte @Nullable [] assembleEntry(long index, byte[] payload) {
-        if (tryStartEntry(index, payload) && EntryFragments.isFragment(payload) && budget.isAvailable()) {
+        if (tryStartEntry(index, payload) && EntryFragments.isFragment(payload) && budget.hasCapacity()) {
             reservedBytes = EntryFragments.getEntryBytes(payload);
-            budget.acquire(reservedBytes);
+            budget.reserveBytes(reservedBytes);
         }
         if (reservedBytes == 0 && !EntryFragments.endsEntry(payload)) {
             fragments.skipPayload(payload);
@@ -71,7 +71,7 @@ public final class AppliedFragments {
     /** Discards the incomplete entry, as the start of any other does. */
     public void clear() {
         fragments.clear();
-        budget.release(reservedBytes);
+        budget.releaseBytes(reservedBytes);
         reservedBytes = 0;
     }
 

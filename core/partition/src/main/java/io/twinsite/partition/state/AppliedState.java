@@ -49,7 +49,7 @@ public final class AppliedState {
     public AppliedState(int partition, ShardContext context) {
         this.partition = partition;
         this.context = context;
-        this.fragments = new AppliedFragments(context.getFragmentBytes());
+        this.fragments = new AppliedFragments(context.getResourceLimits().getFragments());
         this.storage = context.getStorage().getPartition(partition);
         this.lostDocuments = new LostDocuments(storage.getDocuments());
         this.changeFeed = new ChangeFeed(context.getChangeRings(), storage.getDocuments(), lostDocuments);
