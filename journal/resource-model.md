@@ -1,0 +1,42 @@
+# One owner for memory
+
+## Problem
+
+Release 0.3.0 has 39 budget, window and pacer classes in six modules. Their limits are constants, nothing compares their sum with
+the heap, and only one is exported. Buffer pools would add more.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| One pool per node, from which everything draws | An atomic counter on every request's path, and a flood of one kind starves Raft's messages |
+| A tree in which a reservation charges every ancestor, so that siblings can overcommit | The root is shared among threads again. Three of today's budgets count bytes that their parent counts too, and not all of them. Whether an item is admitted would depend on unrelated work, which is what made [the earlier budgets](scheduler.md) feed back on each other |
+| **A tree that divides limits, and counts in each budget alone** | Chosen. It leaves memory unused while a kind of work is idle |
+
+## Interface
+
+`MemoryBudget.createChild(name, divisor)` fails if the children exceed their parent, so the sum is checked when a node starts.
+`hasCapacity`, `reserveBytes` and `releaseBytes` touch one counter on one thread. One item may overdraw a budget. A pool reserves
+when it allocates and releases when it drops a buffer. Every budget is exported as `twinsite_memory_used_bytes` and `_limit_bytes`.
+
+Order among waiting users is not a budget's job: that belongs to `ShardScheduler`'s classes.
+
+## State
+
+| Budget | Share of its parent | Default |
+|---|--:|--:|
+| `shard` | | 512 MiB |
+| `shard/uncommitted` | 1/8 | 64 MiB |
+| `shard/uncommitted/conflict_winners`, `merge_scans` | 1/8 each | 8 MiB |
+| `shard/uncommitted/lock_drains` | 1/4 | 16 MiB |
+| `shard/entry_fragments` | 1/32 | 16 MiB |
+
+These equal the earlier constants. Not done yet:
+
+- The root is a constant, the heap that an automatic shard count allows per shard. It can follow the heap once the stream's, the
+  engine's and the ports' budgets are in the tree. Their constants add up to 338 MiB per shard and a quarter of the heap, so with
+  the 80 MiB above they exceed a 512 MiB share.
+- The pressure level, which replaces the backpressure predicates of `TargetStore` and `ShardStorage`. It is to be the highest of the
+  ratios of use to limit in the budgets for uncommitted and for unflushed data.
