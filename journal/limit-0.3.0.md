@@ -18,7 +18,7 @@ Each comparison alternated three times on one otherwise idle 32-core machine: 2 
 
 Plain upserts cost 0.3.0 54 to 116 µs in those runs, and 49 to 74 in the two below; the prototype needs 12 to 15 (measured on tmpfs). **So 0.3.0 is about four times the limit for plain writes, and about nine times with importers.** Its WAL syncs took 4 to 31 ms at saturation, so its disk traffic limits it too.
 
-The prototype's README has each idea's own gain. Its estimate for a complete product on that design is 22 µs with cached keys, and 30 to 35 with cold ones.
+The [earlier computed limit](performance-0.1.md) of 34 µs for a plain write was over twice too high. The prototype's README has each idea's own gain. Its estimate for a complete product on that design is 22 µs with cached keys, and 30 to 35 with cold ones.
 
 ## Peers
 

@@ -42,7 +42,7 @@ def detect_bug(arguments: argparse.Namespace) -> bool:
         cluster.start_nodes(*WEST_NODES)
         cluster.run_command("verify")
         wait_until(
-            lambda: all(cluster.read_cluster_version(name) == 3 for name in EAST_NODES + WEST_NODES), 60, "version 3"
+            lambda: all(cluster.read_cluster_version(name) >= 3 for name in EAST_NODES + WEST_NODES), 60, "version 3"
         )
         if not arguments.control:
             cluster.run_command("backup", "create", backup_directory, "--full")
