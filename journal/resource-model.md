@@ -29,7 +29,7 @@ Order among waiting users is not a budget's job: that belongs to `ShardScheduler
 |---|--:|--:|
 | `shard` | | 512 MiB |
 | `shard/uncommitted` | 1/8 | 64 MiB |
-| `shard/uncommitted/conflict_winners`, `merge_scans` | 1/8 each | 8 MiB |
+| `shard/uncommitted/merge_scans` | 1/8 | 8 MiB |
 | `shard/uncommitted/lock_drains` | 1/4 | 16 MiB |
 | `shard/entry_fragments` | 1/32 | 16 MiB |
 
@@ -38,5 +38,7 @@ These equal the earlier constants. Not done yet:
 - The root is a constant, the heap that an automatic shard count allows per shard. It can follow the heap once the stream's, the
   engine's and the ports' budgets are in the tree. Their constants add up to 338 MiB per shard and a quarter of the heap, so with
   the 80 MiB above they exceed a 512 MiB share.
+- The 8 MiB for copies of conflict winners. As an eighth of `uncommitted` it fell to 64 KiB in `ShardMemoryTest`, below one
+  document, and small writes were then refused during a catch-up with large conflicts. It stays a constant until the pressure level exists.
 - The pressure level, which replaces the backpressure predicates of `TargetStore` and `ShardStorage`. It is to be the highest of the
   ratios of use to limit in the budgets for uncommitted and for unflushed data.
