@@ -20,7 +20,6 @@ import java.util.random.RandomGenerator;
 public final class ShardContext {
     private static final long SCAN_NANOS_PER_DOCUMENT = 1_000_000;
 
-
     private final Site site;
     private final NodeClock clock;
     private SiteTime siteTime;
