@@ -12,11 +12,9 @@ import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.Explanation.SiteView;
 import io.twinsite.protocol.http.PartitionList;
 import io.twinsite.protocol.http.PartitionSummary;
-import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
-import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.load.ContentWrite;
@@ -162,15 +160,7 @@ public final class OtherSiteGuard {
     }
 
     private Explanation fetchExplanation(String path) {
-        try {
-            return client.fetchJson(ApiRequest.get(path).setParameter("omit_conflicts", true), Explanation.class);
-        } catch (ApiException e) {
-            if (e.getCode() != ProblemCode.INVALID_REQUEST) {
-                throw e;
-            }
-            // Release 0.2.0 lacks omit_conflicts, which only shortens the response.
-            return client.fetchJson(ApiRequest.get(path), Explanation.class);
-        }
+        return client.fetchJson(ApiRequest.get(path).setParameter("omit_conflicts", true), Explanation.class);
     }
 
     private boolean hasWriteInTransit(ContentWrite write) {

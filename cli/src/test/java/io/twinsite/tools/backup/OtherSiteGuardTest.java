@@ -30,7 +30,6 @@ class OtherSiteGuardTest {
     private ApiClient client;
     private volatile int eastBacklogCount;
     private volatile int westQueuedCount;
-    private volatile boolean isEarlierRelease;
 
     @BeforeEach
     void startServer() throws IOException {
@@ -65,28 +64,15 @@ class OtherSiteGuardTest {
         guard.checkWrites();
     }
 
-    @Test
-    void checksQueueThroughNodeOfEarlierRelease() {
-        isEarlierRelease = true;
-        westQueuedCount = 1;
-
-        assertThat(createGuard().sendWrite(WRITE).join().status()).isEqualTo(WriteOutcome.Status.REJECTED);
-    }
-
     private OtherSiteGuard createGuard() {
         return new OtherSiteGuard(client, "east", _ -> CompletableFuture.completedFuture(WriteOutcome.WRITTEN));
     }
 
     private void answerRequest(HttpExchange exchange) throws IOException {
-        URI uri = exchange.getRequestURI();
-        boolean isInvalid = isEarlierRelease && uri.toString().contains("omit_conflicts");
-        String body = isInvalid ? """
-                {"status":400,"code":"invalid_request","detail":"unknown query parameter: name=omit_conflicts"}
-                """ : createBody(uri.getPath());
+        String body = createBody(exchange.getRequestURI().getPath());
         try (exchange) {
-            exchange.getResponseHeaders()
-                    .set("Content-Type", isInvalid ? "application/problem+json" : "application/json");
-            exchange.sendResponseHeaders(isInvalid ? 400 : 200, 0);
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
         }
     }
