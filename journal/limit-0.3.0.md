@@ -4,7 +4,7 @@ Each comparison alternated three times on one otherwise idle 32-core machine: 2 
 
 ## The limit
 
-[The prototype](../experiments/write-path-limit/) is 2,600 lines of Java that do the main job's steady-state work with real sockets and syncs: index, versions, compression, majority commit, a 40 ms link, conflict resolution, log cleaning and two imports per write. It has no elections, locks, feed, admission or cold reads, so it is a limit and not a product. Its runs ended with six equal digests.
+The prototype in `experiments/write-path-limit/` is 2,600 lines of Java that do the main job's steady-state work with real sockets and syncs: index, versions, compression, majority commit, a 40 ms link, conflict resolution, log cleaning and two imports per write. It has no elections, locks, feed, admission or cold reads, so it is a limit and not a product. Its runs ended with six equal digests.
 
 | With about two imports per write | Prototype | 0.3.0, 64 partitions, standard mix |
 |---|--:|--:|
