@@ -7,6 +7,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -83,7 +84,8 @@ final class ElisionRange {
         for (int start = 0; start < log.size(); start += rangeLength) {
             List<Mutation> range = log.subList(start, Math.min(log.size(), start + rangeLength));
             var encoder = new PayloadEncoder(Site.EAST);
-            encoder.addMessage(new Message.Batch(0, MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED)));
+            var elided = MutationViews.of(MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED));
+            encoder.addMessage(new Message.Batch(0, elided));
             sizeBytes += encoder.getSizeBytes();
         }
         return sizeBytes;

@@ -46,6 +46,7 @@ public record Mutation(
         /** Asks for the vector that the version's site has lost, or answers with it. */
         VECTOR_EXCHANGE(14);
 
+        /** In the order of their codes, which are consecutive. */
         private static final Kind[] KINDS = values();
 
         private final int code;
@@ -55,12 +56,10 @@ public record Mutation(
         }
 
         public static Kind fromCode(int code) {
-            for (Kind kind : KINDS) {
-                if (kind.code == code) {
-                    return kind;
-                }
+            if (code < 1 || code > KINDS.length) {
+                throw new MalformedDataException("unknown mutation kind: code=" + code);
             }
-            throw new MalformedDataException("unknown mutation kind: code=" + code);
+            return KINDS[code - 1];
         }
 
         public int getCode() {
@@ -107,14 +106,7 @@ public record Mutation(
     }
 
     public static Mutation readFrom(ByteReader reader) {
-        return new Mutation(
-                reader.readVarLong(),
-                Kind.fromCode(reader.readByte()),
-                Key.readFrom(reader),
-                Version.readFrom(reader),
-                VersionVector.readFrom(reader),
-                Content.readFrom(reader),
-                reader.readVarLong());
+        return new MutationView().wrap(reader).toMutation();
     }
 
     public void writeTo(ByteWriter writer) {
@@ -134,6 +126,10 @@ public record Mutation(
 
     /** Returns whether this is a dictionary that is sent ahead of the log. */
     public boolean isSessionDictionary() {
+        return isSessionDictionary(sequence, kind);
+    }
+
+    static boolean isSessionDictionary(long sequence, Kind kind) {
         return sequence == NO_SEQUENCE && kind == Kind.DICTIONARY;
     }
 
@@ -143,12 +139,16 @@ public record Mutation(
 
     /** Returns the approximate encoded size, which flow control and disk budgets count. */
     public int getSizeBytes() {
-        return METADATA_BYTES + key.getBytes().length + content.getSizeBytes();
+        return getSizeBytes(key.getBytes().length, content.getSizeBytes());
     }
 
     /** Returns the {@link #getSizeBytes()} of the result of {@link #ofWrite}. */
     public static int getSizeBytes(RecordView document) {
-        return METADATA_BYTES + document.getKeyLength() + document.getContent().getSizeBytes();
+        return getSizeBytes(document.getKeyLength(), document.getContent().getSizeBytes());
+    }
+
+    static int getSizeBytes(int keyBytes, int contentBytes) {
+        return METADATA_BYTES + keyBytes + contentBytes;
     }
 
     private static Kind getWriteKind(boolean isDeleted) {

@@ -6,9 +6,9 @@ import io.twinsite.model.Site;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.receiver.Receiver;
 import io.twinsite.replicator.sender.Sender;
+import io.twinsite.replicator.wire.DecodedPayload;
 import io.twinsite.replicator.wire.FrameHeader;
 import io.twinsite.replicator.wire.Message;
-import io.twinsite.replicator.wire.PayloadDecoder;
 import io.twinsite.replicator.wire.SectionCompressor;
 import io.twinsite.scheduler.WorkQueue;
 import java.util.ArrayDeque;
@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes arriving frames, and delivers each link's messages in order as the receiver admits them. The links take
@@ -29,8 +30,17 @@ final class FrameDispatcher {
     /** Beyond this many, only a link's first frame starts loads: a backlog's reads would delay those of clients. */
     private static final int MAX_PENDING_LOADS = 128;
 
+    /** Covers the frames that wait for the end of a turn. */
+    private static final int MAX_SPARE_PAYLOADS = 4;
+
+    /** {@code payload} holds the batches among {@code messages}, and is null if there are none. */
     private record Frame(
-            Link link, FrameHeader header, List<Message> messages, int sizeBytes, AtomicInteger loadCount) {}
+            Link link,
+            FrameHeader header,
+            List<Message> messages,
+            @Nullable DecodedPayload payload,
+            int sizeBytes,
+            AtomicInteger loadCount) {}
 
     /** The frames of one link that are not completely delivered. */
     private static final class LinkQueue {
@@ -54,6 +64,7 @@ final class FrameDispatcher {
     private final Receiver receiver;
     private final WorkQueue workQueue;
     private final AtomicInteger pendingLoadCount = new AtomicInteger();
+    private final ArrayDeque<DecodedPayload> sparePayloads = new ArrayDeque<>();
     private final Map<Link, LinkQueue> queuesByLink = new HashMap<>();
 
     /** The queues that are not empty, in the order of their next turns. */
@@ -77,8 +88,12 @@ final class FrameDispatcher {
     void enqueueFrame(Link link, byte[] buffer, int offset, int length) {
         var reader = new ByteReader(buffer, offset, length);
         var header = FrameHeader.readFrom(reader);
-        List<Message> messages = PayloadDecoder.decodePayload(
-                buffer, reader.getPosition(), reader.getRemainingBytes(), remoteSite, compressor);
+        LinkQueue queue = queuesByLink.computeIfAbsent(link, _ -> new LinkQueue());
+        // A link that must wait would otherwise collect the large arrays that the others have released.
+        boolean mayReuse = queue.frames.size() + queue.unloadedFrames.size() < MAX_SPARE_PAYLOADS;
+        DecodedPayload payload =
+                mayReuse && !sparePayloads.isEmpty() ? sparePayloads.removeLast() : new DecodedPayload();
+        List<Message> messages = payload.decodeCopy(reader, remoteSite, compressor);
         for (Message message : messages) {
             if (message instanceof Message.StreamMessage streamMessage && streamMessage.partition() >= partitionCount) {
                 throw new MalformedDataException(
@@ -91,11 +106,15 @@ final class FrameDispatcher {
         }
         // A queue in this direction must not close the window of the other.
         link.recordConfirmation(header.confirmedFrameNumber());
-        LinkQueue queue = queuesByLink.computeIfAbsent(link, _ -> new LinkQueue());
         if (queue.isEmpty()) {
             activeQueues.add(queue);
         }
-        queue.unloadedFrames.add(new Frame(link, header, messages, length, new AtomicInteger()));
+        boolean hasBatch = payload.hasBatch();
+        if (!hasBatch) {
+            releasePayload(payload);
+        }
+        queue.unloadedFrames.add(
+                new Frame(link, header, messages, hasBatch ? payload : null, length, new AtomicInteger()));
         startLoads(queue);
     }
 
@@ -124,12 +143,22 @@ final class FrameDispatcher {
         startLoads(queue);
         while (canDeliverNextMessage(queue)) {
             if (dispatchNextMessage(queue, nowNanos)) {
-                queue.frames.removeFirst();
+                DecodedPayload payload = queue.frames.removeFirst().payload();
+                // A suspended range outlasts its frame, and still needs its views.
+                if (payload != null && !receiver.hasSuspendedRange()) {
+                    releasePayload(payload);
+                }
                 queue.deliveredCount = 0;
                 return true;
             }
         }
         return false;
+    }
+
+    private void releasePayload(DecodedPayload payload) {
+        if (payload.tryRelease() && sparePayloads.size() < MAX_SPARE_PAYLOADS) {
+            sparePayloads.add(payload);
+        }
     }
 
     private boolean canDeliverNextMessage(LinkQueue queue) {

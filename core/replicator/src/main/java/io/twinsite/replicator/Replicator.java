@@ -1,5 +1,6 @@
 package io.twinsite.replicator;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
@@ -37,6 +38,7 @@ public final class Replicator implements AutoCloseable {
     private final NodeClock clock;
     private final LinkTransport transport;
     private final SectionCompressor compressor = new SectionCompressor();
+    private final ByteWriter frame = new ByteWriter();
     private final InboundPacer pacer;
     private final LinkTable links;
     private final Sender sender;
@@ -197,11 +199,11 @@ public final class Replicator implements AutoCloseable {
     private boolean sendFrame(Link link, long nowNanos) {
         boolean hasData = sender.fillFrame(link, nowNanos);
         if (link.hasFrameToSend()) {
-            byte[] frame = link.finishFrame(compressor, nowNanos);
+            link.finishFrame(compressor, frame, nowNanos);
             if (hasData) {
-                sender.chargeFrame(frame.length);
+                sender.chargeFrame(frame.getSize());
             }
-            transport.send(link.getRemoteAddress(), frame);
+            transport.send(link.getRemoteAddress(), frame.getBuffer(), frame.getSize());
         }
         catchingUp |= (hasData || sender.isReadingRange(link)) && sender.hasDataToSend(link, nowNanos);
         return hasData;

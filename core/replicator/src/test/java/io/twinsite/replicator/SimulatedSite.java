@@ -9,6 +9,7 @@ import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The replicators and stores of one site. A partition's store stands for all of its replicas. */
@@ -110,8 +111,10 @@ final class SimulatedSite implements NodeClock {
                 this,
                 schedulers.get(node - 1),
                 sites.random,
-                (remoteNode, frame) -> outgoingPath.sendFrame(
-                        frame.length, sites.nowNanos, () -> deliverFrame(node, remoteNode, frame)),
+                (remoteNode, buffer, length) -> {
+                    byte[] frame = Arrays.copyOf(buffer, length);
+                    outgoingPath.sendFrame(length, sites.nowNanos, () -> deliverFrame(node, remoteNode, frame));
+                },
                 partition -> getPeer().leaders[partition]);
     }
 

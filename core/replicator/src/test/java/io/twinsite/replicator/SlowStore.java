@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
-import io.twinsite.model.MutationRanges;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
@@ -29,6 +30,8 @@ import java.util.function.Consumer;
 /** One partition of an independent store that commits late and can race the replicator between its read and swap. */
 final class SlowStore implements ChangeSource, TargetStore {
     record Stored(Version version, VersionVector vector, Content content) {}
+
+    private record FoundMetadata(Version version, VersionVector vector, long cas) implements MetadataResult.Found {}
 
     private static final Stored ABSENT = new Stored(Version.NONE, VersionVector.EMPTY, Content.EMPTY);
 
@@ -152,17 +155,16 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
-    public List<Mutation> readMutations(long fromSequence, int maxBytes) {
+    public void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
         assertThat(fromSequence).isBetween(trimmedSequence + 1, lastSequence);
-        var page = new ArrayList<Mutation>();
+        page.clear();
         for (int index = (int) fromSequence - 1, pageBytes = 0; index < lastSequence && pageBytes < maxBytes; index++) {
-            page.add(log.get(index));
+            page.addView().wrap(log.get(index));
             pageBytes += page.getLast().getSizeBytes();
         }
         readCount += page.size();
         readCallCount++;
-        readBytes += MutationRanges.sumSizeBytes(page);
-        return page;
+        readBytes += MutationViews.sumSizeBytes(page);
     }
 
     @Override
@@ -211,13 +213,14 @@ final class SlowStore implements ChangeSource, TargetStore {
         Stored stored = documents.get(key);
         MetadataResult result = stored == null
                 ? new MetadataResult.NotFound()
-                : new MetadataResult.Found(stored.version(), stored.vector(), casByKey.get(key));
+                : new FoundMetadata(stored.version(), stored.vector(), casByKey.get(key));
         afterMetadataRead.accept(key);
         return result;
     }
 
     @Override
-    public boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution) {
+    public boolean compareAndSwap(MutationView view, long expectedCas, Resolution resolution) {
+        Mutation mutation = view.toMutation();
         if (isBlocked(mutation.key())
                 || casByKey.getOrDefault(mutation.key(), MetadataResult.ABSENT_CAS) != expectedCas) {
             return false;
@@ -239,7 +242,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
-    public void suspendCommit(List<Mutation> resolved) {
+    public void suspendCommit(List<MutationView> resolved) {
         commitsStalled = true;
     }
 

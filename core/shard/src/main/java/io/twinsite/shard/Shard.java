@@ -134,12 +134,12 @@ public final class Shard implements AutoCloseable {
                 clock,
                 scheduler,
                 environment.random(),
-                (address, frame) -> transport.sendFrame(
+                (address, buffer, length) -> transport.sendFrame(
                         new NodeId(site.getPeer(), LinkAddress.getNodeNumber(address)),
                         LinkAddress.getShardIndex(address),
                         FrameKind.STREAM,
-                        frame,
-                        frame.length),
+                        buffer,
+                        length),
                 partition -> findRemoteLeader(environment.leaders(), partition));
         progressExchange = new ProgressExchange(site, partitions, clock, peerShards);
         replyForwarder = new ReplyForwarder(settings.self(), storeContext, peerShards);

@@ -1,6 +1,7 @@
 package io.twinsite.storage;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.RecordView;
 import java.util.List;
 
@@ -19,7 +20,12 @@ public interface MutationLog {
      * Returns consecutive entries from {@code max(fromSequence, getFirstSequence())}, ending with the one that brings
      * their total {@link Mutation#getSizeBytes} to {@code maxBytes}, or with the last.
      */
-    List<Mutation> readMutations(long fromSequence, int maxBytes);
+    default List<Mutation> readMutations(long fromSequence, int maxBytes) {
+        return MutationViews.readPage(this::viewMutations, fromSequence, maxBytes);
+    }
+
+    /** Makes {@code page} the entries of {@link #readMutations}, without copying them. It is valid until the log changes. */
+    void viewMutations(long fromSequence, int maxBytes, MutationViews page);
 
     /** Replaces the retained entry that has the same sequence. Does nothing if it was trimmed. */
     void replaceMutation(Mutation mutation);

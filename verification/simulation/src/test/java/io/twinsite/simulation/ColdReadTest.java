@@ -5,6 +5,7 @@ import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -143,7 +144,7 @@ class ColdReadTest {
                 Content.EMPTY,
                 0);
 
-        assertThat(stream.compareAndSwap(loser, stream.readMetadata(key).cas(), Resolution.LOST))
+        assertThat(stream.compareAndSwap(MutationView.of(loser), stream.readMetadata(key).cas(), Resolution.LOST))
                 .isFalse();
 
         assertThat(scenario.getDocument(WEST, 0)).isInstanceOf(Response.Found.class);

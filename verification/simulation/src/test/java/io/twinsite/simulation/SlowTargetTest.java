@@ -2,6 +2,7 @@ package io.twinsite.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Content;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
@@ -98,7 +99,7 @@ class SlowTargetTest {
         var lock = (Response.LockGranted) scenario.executeRequest(Site.WEST, new Request.Lock(key, 1000));
         var leader = getTargetLeader();
         var elided = new Mutation(1, Mutation.Kind.ELIDED, key, version, VersionVector.EMPTY, Content.EMPTY, 0);
-        leader.partition().getRangeGuard().suspendCommit(List.of(elided));
+        leader.partition().getRangeGuard().suspendCommit(List.of(MutationView.of(elided)));
 
         var put = new Update.Put(0, new byte[1]);
         var responses = new ArrayList<Response>();

@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class BodyCompressor implements AutoCloseable {
 
     public static long readDictionaryId(byte[] compressedBody) {
         return new ByteReader(compressedBody).readLong();
+    }
+
+    public static long readDictionaryId(ContentView compressed) {
+        return new ByteReader(compressed.getBodyBuffer(), compressed.getBodyOffset(), compressed.getBodyBytes())
+                .readLong();
     }
 
     /** Returns the array that {@link #compressBody} writes to, from its start. */

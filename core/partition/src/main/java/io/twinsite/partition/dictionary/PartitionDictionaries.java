@@ -3,8 +3,11 @@ package io.twinsite.partition.dictionary;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -18,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,11 @@ public final class PartitionDictionaries {
     private final List<Long> storedIds = new ArrayList<>();
     /** By dictionary ID, the outbound sequence after which the target holds it. */
     private final Map<Long, Long> targetSequences = new HashMap<>();
+
+    private final Consumer<MutationView> entryEditor = this::makeDecodableAtTarget;
+
+    /** A key of {@link #targetSequences}, kept so that a lookup allocates none. */
+    private Long lastSentId = 0L;
 
     private long targetCheckpoint = NO_HANDSHAKE;
     private List<Long> sessionDictionaryIds = List.of();
@@ -87,24 +96,9 @@ public final class PartitionDictionaries {
                 .toList();
     }
 
-    /** Decompresses the bodies whose dictionary the target will lack, and ends the list when it reaches {@code maxBytes}. */
-    public List<Mutation> makeDecodableAtTarget(List<Mutation> mutations, int maxBytes) {
-        var decodableMutations = new ArrayList<Mutation>(mutations.size());
-        long sizeBytes = 0;
-        for (var mutation : mutations) {
-            if (mutation.kind() == Mutation.Kind.DICTIONARY) {
-                recordStreamedDictionary(mutation);
-            }
-            decodableMutations.add(
-                    isDecodableAtTarget(mutation)
-                            ? mutation
-                            : mutation.withContent(state.getBodyDecoder().decodeContent(mutation.content())));
-            sizeBytes += decodableMutations.getLast().getSizeBytes();
-            if (sizeBytes >= maxBytes) {
-                break;
-            }
-        }
-        return decodableMutations;
+    /** Decompresses the bodies whose dictionary the target will lack, and ends {@code page} when it reaches {@code maxBytes}. */
+    public void makeDecodableAtTarget(MutationViews page, int maxBytes) {
+        page.editViews(entryEditor, maxBytes);
     }
 
     Optional<BodyDictionary> findLatestDictionary() {
@@ -179,12 +173,26 @@ public final class PartitionDictionaries {
         }
     }
 
-    private boolean isDecodableAtTarget(Mutation mutation) {
-        var content = mutation.content();
-        if (content.encoding() == Content.RAW) {
+    private void makeDecodableAtTarget(MutationView entry) {
+        if (entry.getKind() == Mutation.Kind.DICTIONARY) {
+            recordStreamedDictionary(entry.toMutation());
+        }
+        if (!isDecodableAtTarget(entry)) {
+            Mutation mutation = entry.toMutation();
+            entry.wrap(mutation.withContent(state.getBodyDecoder().decodeContent(mutation.content())));
+        }
+    }
+
+    private boolean isDecodableAtTarget(MutationView entry) {
+        ContentView content = entry.getContent();
+        if (content.getEncoding() == Content.RAW) {
             return true;
         }
-        Long dictionarySequence = targetSequences.get(BodyCompressor.readDictionaryId(content.body()));
-        return dictionarySequence != null && dictionarySequence < mutation.sequence();
+        long id = BodyCompressor.readDictionaryId(content);
+        if (id != lastSentId) {
+            lastSentId = id;
+        }
+        Long dictionarySequence = targetSequences.get(lastSentId);
+        return dictionarySequence != null && dictionarySequence < entry.getSequence();
     }
 }

@@ -5,6 +5,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.api.RecoveryState;
@@ -126,7 +127,12 @@ public final class MergeCoordinator {
 
     /** Reads the outbound mutations, with the scan's documents that the mutation log omits. */
     public List<Mutation> readMutations(long fromSequence, int maxBytes) {
-        return unloggedDocuments.readMutations(fromSequence, maxBytes);
+        return MutationViews.readPage(this::viewMutations, fromSequence, maxBytes);
+    }
+
+    /** Makes {@code page} the mutations of {@link #readMutations}, without copying them. */
+    public void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
+        unloggedDocuments.viewMutations(fromSequence, maxBytes, page);
     }
 
     public void handleControl(Mutation entry) {

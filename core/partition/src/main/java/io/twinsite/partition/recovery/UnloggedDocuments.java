@@ -4,11 +4,11 @@ import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -43,22 +43,18 @@ final class UnloggedDocuments {
         mutationsBySequence.clear();
     }
 
-    /** Reads the mutation log with the documents in place of their ignored entries. */
-    List<Mutation> readMutations(long fromSequence, int maxBytes) {
-        List<Mutation> logged =
-                state.getCommitted().getStorage().getMutationLog().readMutations(fromSequence, maxBytes);
-        if (mutationsBySequence.isEmpty()) {
-            return logged;
+    /** Views the mutation log with the documents in place of their ignored entries. */
+    void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
+        state.getCommitted().getStorage().getMutationLog().viewMutations(fromSequence, maxBytes, page);
+        if (!mutationsBySequence.isEmpty()) {
+            page.editViews(this::restoreDocument, maxBytes);
         }
-        var mutations = new ArrayList<Mutation>();
-        long sizeBytes = 0;
-        for (Mutation entry : logged) {
-            mutations.add(mutationsBySequence.getOrDefault(entry.sequence(), entry));
-            sizeBytes += mutations.getLast().getSizeBytes();
-            if (sizeBytes >= maxBytes) {
-                break;
-            }
+    }
+
+    private void restoreDocument(MutationView entry) {
+        Mutation document = mutationsBySequence.get(entry.getSequence());
+        if (document != null) {
+            entry.wrap(document);
         }
-        return mutations;
     }
 }

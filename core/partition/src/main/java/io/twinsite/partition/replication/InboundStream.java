@@ -1,8 +1,10 @@
 package io.twinsite.partition.replication;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * and one at or below the checkpoint is ignored. Calls with no client request or flush between them share one entry.
  */
 public final class InboundStream {
+    private static final DocumentMetadata LOCKED =
+            new DocumentMetadata(Version.NONE, VersionVector.EMPTY, true, Condition.LOCK_SENTINEL, 0, Attributes.EMPTY);
+
     private final LeaderState state;
     private final DocumentWriter documents;
     private final DamageGuard damageGuard;
@@ -53,16 +58,6 @@ public final class InboundStream {
     private final HandshakeReader handshakeReader;
     private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
-
-    /**
-     * The answer to a metadata read.
-     *
-     * @param cas 0 for an absent document; {@link Condition#LOCK_SENTINEL} for one that is locked, damaged or has a queue. In both
-     *     cases the version and the vector are empty
-     */
-    public record Metadata(Version version, VersionVector vector, long cas) {
-        private static final Metadata LOCKED = new Metadata(Version.NONE, VersionVector.EMPTY, Condition.LOCK_SENTINEL);
-    }
 
     public InboundStream(
             LeaderState state,
@@ -160,10 +155,11 @@ public final class InboundStream {
     }
 
     /** Returns false only if {@code mutation} would now store no document. */
-    public boolean mayNeedDiskSpace(Mutation mutation) {
-        return switch (mutation.kind()) {
+    public boolean mayNeedDiskSpace(MutationView mutation) {
+        return switch (mutation.getKind()) {
             case MERGE_CONTROL, DICTIONARY -> false;
-            case MERGE_DOCUMENT, MERGE_TOMBSTONE, MERGE_LOST -> !isComparingScanOnFullDisk() || mayStore(mutation);
+            case MERGE_DOCUMENT, MERGE_TOMBSTONE, MERGE_LOST ->
+                !isComparingScanOnFullDisk() || mayStore(mutation.toMutation());
             default -> true;
         };
     }
@@ -178,12 +174,13 @@ public final class InboundStream {
         return state.getValue(HeaderField.CHECKPOINT);
     }
 
-    public boolean prefetchMetadata(Mutation mutation, Runnable onLoaded) {
-        var key = mutation.key();
+    public boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
+        var key = mutation.getKey();
         var cached = findCachedMetadata(key);
         var resolution = cached == null
                 ? null
-                : Resolution.resolveWrite(mutation.version(), mutation.vector(), cached.version(), cached.vector());
+                : Resolution.resolveWrite(
+                        mutation.getVersion(), mutation.getVector(), cached.version(), cached.vector());
         if (resolution != null && !needsRead(mutation, resolution)) {
             return false;
         }
@@ -194,26 +191,30 @@ public final class InboundStream {
                         key, /* includesContent= */ merge.isMerging() || resolution == Resolution.LOST, onLoaded);
     }
 
-    public Metadata readMetadata(Key key) {
+    /**
+     * Returns metadata of which only the version, the vector and the CAS are valid. The CAS is 0 for an absent document,
+     * and {@link Condition#LOCK_SENTINEL} for one that is locked, damaged or has a queue. In both cases the rest is empty.
+     */
+    public DocumentMetadata readMetadata(Key key) {
         state.getContext().countEvent(StoreCounter.METADATA_READS);
         var current = locks.isBlocked(key) ? null : findMetadata(key, /* needsRead= */ false);
-        return current == null ? Metadata.LOCKED : new Metadata(current.version(), current.vector(), current.cas());
+        return current == null ? LOCKED : current;
     }
 
     /**
      * Commits {@code resolution}, or returns false if the CAS has changed, the document is locked, damaged or has a queue,
      * or it wins and its content cannot be copied now.
      */
-    public boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution) {
-        if (isReplayed(mutation)) {
+    public boolean compareAndSwap(MutationView mutation, long expectedCas, Resolution resolution) {
+        if (isReplayed(mutation.getSequence())) {
             return true;
         }
-        var current = findMetadata(mutation.key(), needsRead(mutation, resolution));
-        if (current == null || current.cas() != expectedCas || locks.isBlocked(mutation.key())) {
+        var current = findMetadata(mutation.getKey(), needsRead(mutation, resolution));
+        if (current == null || current.cas() != expectedCas || locks.isBlocked(mutation.getKey())) {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
             return false;
         }
-        if (!resolver.canApplyNow(mutation.key(), current, resolution)) {
+        if (!resolver.canApplyNow(mutation.getKey(), current, resolution)) {
             return false;
         }
         advanceCheckpoint(mutation);
@@ -223,8 +224,8 @@ public final class InboundStream {
 
     /** Appends the mutation to its document's durable queue, from which the store resolves it. */
     public void deferMutation(Mutation mutation) {
-        if (!isReplayed(mutation)) {
-            advanceCheckpoint(mutation);
+        if (!isReplayed(mutation.sequence())) {
+            advanceCheckpoint(MutationView.of(mutation));
             if (mutation.kind() == Mutation.Kind.ELIDED) {
                 getMissingBodies().addDeferredWrite(mutation);
             }
@@ -238,10 +239,10 @@ public final class InboundStream {
             dictionaries.receiveDictionary(mutation);
             return;
         }
-        if (isReplayed(mutation)) {
+        if (isReplayed(mutation.sequence())) {
             return;
         }
-        advanceCheckpoint(mutation);
+        advanceCheckpoint(MutationView.of(mutation));
         if (mutation.kind() == Mutation.Kind.MERGE_CONTROL) {
             mergeCoordinator.handleControl(mutation);
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
@@ -288,10 +289,10 @@ public final class InboundStream {
         return merge.isMerging() ? null : documents.findCachedMetadata(key);
     }
 
-    private static boolean needsRead(Mutation mutation, Resolution resolution) {
-        return !(mutation.kind() == Mutation.Kind.PUT || mutation.kind().isBodyOmitted())
+    private static boolean needsRead(MutationView mutation, Resolution resolution) {
+        return !(mutation.getKind() == Mutation.Kind.PUT || mutation.getKind().isBodyOmitted())
                 || !(resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON)
-                || mutation.content().body().length > DocumentTable.MAX_INHERITING_BODY_BYTES;
+                || mutation.getContent().getBodyBytes() > DocumentTable.MAX_INHERITING_BODY_BYTES;
     }
 
     private void acceptOffer(StreamOffer offer, long sharedSequence) {
@@ -328,20 +329,20 @@ public final class InboundStream {
         }
     }
 
-    private void advanceCheckpoint(Mutation mutation) {
+    private void advanceCheckpoint(MutationView mutation) {
         resolver.registerArrival(mutation);
-        state.setValue(HeaderField.CHECKPOINT, mutation.sequence());
+        state.setValue(HeaderField.CHECKPOINT, mutation.getSequence());
         state.setValue(HeaderField.INBOUND_BRANCH_ID, sourceBranchId);
         state.setValue(HeaderField.RECEIVED_STREAM_ID, state.getValue(HeaderField.INBOUND_STREAM_ID));
     }
 
-    private boolean isReplayed(Mutation mutation) {
+    private boolean isReplayed(long sequence) {
         long checkpoint = getAcceptedSequence();
-        if (mutation.sequence() > checkpoint + 1) {
+        if (sequence > checkpoint + 1) {
             throw new IllegalArgumentException("mutations must arrive in stream order: sequence=%d, checkpoint=%d"
-                    .formatted(mutation.sequence(), checkpoint));
+                    .formatted(sequence, checkpoint));
         }
-        if (mutation.sequence() <= checkpoint) {
+        if (sequence <= checkpoint) {
             state.getContext().countEvent(StoreCounter.DUPLICATES);
             return true;
         }

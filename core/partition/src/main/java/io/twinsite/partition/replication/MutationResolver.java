@@ -6,6 +6,7 @@ import io.twinsite.model.ConflictRecord.Reason;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.VersionVector;
@@ -45,7 +46,11 @@ public final class MutationResolver {
         this.conflicts = conflicts;
         this.merge = merge;
         this.missingBodies = new MissingBodies(state, conflicts);
-        this.merger = new DocumentMerger(state, merge, documents, this::storeVersion);
+        this.merger = new DocumentMerger(
+                state,
+                merge,
+                documents,
+                (entry, current, vector) -> storeVersion(MutationView.of(entry), current, vector));
         this.displacedVersions = new DisplacedVersions(state, merge);
     }
 
@@ -90,33 +95,35 @@ public final class MutationResolver {
         return merger.isNewer(entry, current);
     }
 
-    void registerArrival(Mutation mutation) {
-        displacedVersions.registerArrival(mutation);
+    void registerArrival(MutationView mutation) {
+        if (displacedVersions.isActive()) {
+            displacedVersions.registerArrival(mutation.toMutation());
+        }
     }
 
-    void applyResolution(Mutation write, DocumentMetadata current, Resolution resolution) {
+    void applyResolution(MutationView write, DocumentMetadata current, Resolution resolution) {
         if (merge.isCopying()) {
-            merger.copyDocument(write, current);
+            merger.copyDocument(write.toMutation(), current);
             return;
         }
         boolean isWinner = resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON;
-        if (isWinner && displacedVersions.isFromIncompletePeer(write)) {
-            if (merger.mayRevivePurgedDocument(write, current)) {
-                recordLoser(write, current, Reason.RECOVERY);
+        if (isWinner && merge.isMerging() && displacedVersions.isFromIncompletePeer(write.toMutation())) {
+            if (merger.mayRevivePurgedDocument(write.toMutation(), current)) {
+                recordLoser(write.toMutation(), current, Reason.RECOVERY);
                 return;
             }
-            displacedVersions.sendIfUnseen(write, current);
+            displacedVersions.sendIfUnseen(write.toMutation(), current);
         }
         switch (resolution) {
-            case DUPLICATE -> applyDuplicate(write, current);
+            case DUPLICATE -> applyDuplicate(write.toMutation(), current);
             case APPLIED -> storeWinner(write, current);
             case CONFLICT_WON -> {
                 storeWinner(write, current);
                 countConflictWon(write);
             }
             case LOST -> {
-                documents.writeVector(write.key(), current, current.vector().withVersion(write.version()));
-                recordLoser(write, current, Reason.OTHER_SITE);
+                documents.writeVector(write.getKey(), current, current.vector().withVersion(write.getVersion()));
+                recordLoser(write.toMutation(), current, Reason.OTHER_SITE);
             }
         }
     }
@@ -124,42 +131,44 @@ public final class MutationResolver {
     private void resolveDeferredWrite(Mutation write, DocumentMetadata current) {
         var resolution = Resolution.resolveWrite(write.version(), write.vector(), current.version(), current.vector());
         if (write.kind() != Mutation.Kind.ELIDED) {
-            applyResolution(write, current, resolution);
+            applyResolution(MutationView.of(write), current, resolution);
         } else if (missingBodies.isBodyRetained(write)) {
-            applyResolution(write, current, resolution);
+            applyResolution(MutationView.of(write), current, resolution);
             missingBodies.removeDeferredWrite(write);
         } else {
-            applyResolution(write.withoutBody(Mutation.Kind.DISCARDED), current, resolution);
+            applyResolution(MutationView.of(write.withoutBody(Mutation.Kind.DISCARDED)), current, resolution);
         }
     }
 
     // A write without a body is applied through its successor, which wins too.
-    private void storeWinner(Mutation write, DocumentMetadata current) {
-        if (!write.kind().isBodyOmitted()) {
-            storeVersion(write, current, current.vector().withVersion(write.version()));
+    private void storeWinner(MutationView write, DocumentMetadata current) {
+        if (!write.getKind().isBodyOmitted()) {
+            storeVersion(write, current, current.vector().withVersion(write.getVersion()));
         }
         state.getContext().countEvent(StoreCounter.REPLICATED_WRITES_APPLIED);
     }
 
-    private void countConflictWon(Mutation write) {
-        if (!write.kind().isBodyOmitted()) {
+    private void countConflictWon(MutationView write) {
+        if (!write.getKind().isBodyOmitted()) {
             state.addValue(HeaderField.CONFLICTS_WON, 1);
             state.getContext().countEvent(StoreCounter.CONFLICTS_WON);
         }
     }
 
-    private void storeVersion(Mutation entry, DocumentMetadata current, VersionVector vector) {
-        if (!clock.observeTimestamp(entry.version().timestamp())) {
+    private void storeVersion(MutationView entry, DocumentMetadata current, VersionVector vector) {
+        var key = entry.getKey();
+        var version = entry.getVersion();
+        if (!clock.observeTimestamp(version.timestamp())) {
             state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
         }
-        boolean isTombstone = entry.kind().isTombstone();
-        documents.writeReplicated(entry.key(), current, entry.version(), vector, isTombstone ? null : entry.content());
-        if (entry.kind() == Mutation.Kind.MERGE_LOST) {
+        boolean isTombstone = entry.getKind().isTombstone();
+        documents.writeReplicatedView(key, current, version, vector, isTombstone ? null : entry.getContent());
+        if (entry.getKind() == Mutation.Kind.MERGE_LOST) {
             // Keeping an older version would answer reads with stale data.
-            state.addEffect(DocumentEffect.CONTENT_LOSS, entry.key(), documents.getMetadata(entry.key()));
+            state.addEffect(DocumentEffect.CONTENT_LOSS, key, documents.getMetadata(key));
         }
-        if (isTombstone && entry.version().site() != state.getContext().getSite()) {
-            TombstonePurger.indexTombstone(state, entry.key(), entry.version());
+        if (isTombstone && version.site() != state.getContext().getSite()) {
+            TombstonePurger.indexTombstone(state, key, version);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.twinsite.partition.replication;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamPosition;
@@ -176,7 +177,13 @@ public final class OutboundStream {
 
     /** Returns consecutive mutations from {@code fromSequence}, ending with the one that reaches {@code maxBytes}. */
     public List<Mutation> readMutations(long fromSequence, int maxBytes) {
-        return dictionaries.makeDecodableAtTarget(mergeCoordinator.readMutations(fromSequence, maxBytes), maxBytes);
+        return MutationViews.readPage(this::viewMutations, fromSequence, maxBytes);
+    }
+
+    /** Makes {@code page} the mutations of {@link #readMutations}, without copying them. It is valid until the log changes. */
+    public void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
+        mergeCoordinator.viewMutations(fromSequence, maxBytes, page);
+        dictionaries.makeDecodableAtTarget(page, maxBytes);
     }
 
     /** See {@link PendingLoads#tryRead}. */

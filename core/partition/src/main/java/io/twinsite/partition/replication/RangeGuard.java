@@ -1,7 +1,7 @@
 package io.twinsite.partition.replication;
 
 import io.twinsite.model.Key;
-import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -46,11 +46,11 @@ public final class RangeGuard {
     }
 
     /** Signals that the range continues in a later turn. {@code resolved} holds its entries since the last call. */
-    public void suspendCommit(List<Mutation> resolved) {
+    public void suspendCommit(List<MutationView> resolved) {
         state.setProposalSuspended(true);
-        for (Mutation mutation : resolved) {
-            if (mutation.kind().isBodyOmitted()) {
-                guardedKeys.add(mutation.key());
+        for (MutationView mutation : resolved) {
+            if (mutation.getKind().isBodyOmitted()) {
+                guardedKeys.add(mutation.getKey());
             }
         }
     }

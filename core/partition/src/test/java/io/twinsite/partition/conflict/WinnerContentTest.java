@@ -3,6 +3,7 @@ package io.twinsite.partition.conflict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.MutationView;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
@@ -134,7 +135,7 @@ class WinnerContentTest {
         for (var mutation :
                 east.getContext().getStorage().getPartition(0).getMutationLog().readMutations(1, Integer.MAX_VALUE)) {
             if (!stream.compareAndSwap(
-                    mutation, stream.readMetadata(mutation.key()).cas(), Resolution.LOST)) {
+                    MutationView.of(mutation), stream.readMetadata(mutation.key()).cas(), Resolution.LOST)) {
                 stream.deferMutation(mutation);
             }
         }

@@ -2,6 +2,7 @@ package io.twinsite.partition.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -126,7 +127,7 @@ class ResolutionTest {
         east.deleteDocument(KEY);
         purgeTombstones();
 
-        west.getPartition().getInboundStream().compareAndSwap(mutation, 0, Resolution.APPLIED);
+        west.getPartition().getInboundStream().compareAndSwap(MutationView.of(mutation), 0, Resolution.APPLIED);
         west.getPartition().getInboundStream().deferMutation(mutation);
         west.runUntilIdle();
 

@@ -1,6 +1,8 @@
 package io.twinsite.partition.testing;
 
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.replication.InboundStream;
@@ -11,7 +13,7 @@ public final class TestStream {
     private final TestSite target;
     private Mutation mutation;
     private InboundStream inbound;
-    private InboundStream.Metadata metadata;
+    private DocumentMetadata metadata;
 
     public TestStream(TestSite source, TestSite target) {
         this.source = source;
@@ -63,7 +65,7 @@ public final class TestStream {
             return true;
         }
         return inbound.compareAndSwap(
-                decided,
+                MutationView.of(decided),
                 metadata.cas(),
                 Resolution.resolveWrite(decided.version(), decided.vector(), metadata.version(), metadata.vector()));
     }

@@ -1,6 +1,7 @@
 package io.twinsite.replicator.api;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamOffer;
@@ -51,10 +52,18 @@ public interface ChangeSource {
     /** Returns the approximate size of the entries that the log holds. */
     long getRetainedBytes();
 
-    /** Returns about {@code maxBytes} of consecutive entries, at least the one at {@code fromSequence}. */
-    List<Mutation> readMutations(long fromSequence, int maxBytes);
+    /**
+     * Makes {@code page} about {@code maxBytes} of consecutive entries, at least the one at {@code fromSequence}. It is
+     * valid until the log changes.
+     */
+    void viewMutations(long fromSequence, int maxBytes, MutationViews page);
 
-    /** Returns the result of {@code read}, or null if its {@link #readMutations} would wait for the disk. */
+    /** Returns copies of the entries of {@link #viewMutations}. */
+    default List<Mutation> readMutations(long fromSequence, int maxBytes) {
+        return MutationViews.readPage(this::viewMutations, fromSequence, maxBytes);
+    }
+
+    /** Returns the result of {@code read}, or null if its {@link #viewMutations} would wait for the disk. */
     default <T> @Nullable T tryRead(Supplier<T> read) {
         return read.get();
     }

@@ -8,8 +8,14 @@ public sealed interface MetadataResult {
     /** The expected CAS of a document that was not found. */
     long ABSENT_CAS = 0;
 
-    /** A document or tombstone. */
-    record Found(Version version, VersionVector vector, long cas) implements MetadataResult {}
+    /** A document or tombstone. A store may reuse one instance for all its reads. */
+    non-sealed interface Found extends MetadataResult {
+        Version version();
+
+        VersionVector vector();
+
+        long cas();
+    }
 
     /** The document is locked or has a queue. There is no version that could be compared by accident. */
     record Locked() implements MetadataResult {}

@@ -2,6 +2,7 @@ package io.twinsite.replicator.api;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -37,7 +38,7 @@ public interface TargetStore {
     boolean isClosing();
 
     /** Like {@link #isClosing()}, for a batch that may need no disk space. */
-    default boolean isClosingFor(List<Mutation> batch) {
+    default boolean isClosingFor(List<MutationView> batch) {
         return isClosing();
     }
 
@@ -63,14 +64,15 @@ public interface TargetStore {
      *
      * @param onLoaded runs once, on any thread, if and only if the result is true
      */
-    default boolean prefetchMetadata(Mutation mutation, Runnable onLoaded) {
+    default boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
         return false;
     }
 
+    /** The result is valid until the next call. */
     MetadataResult readMetadata(Key key);
 
     /** Records {@code resolution}, or returns false if the CAS changed or the document is locked or has a queue. */
-    boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution);
+    boolean compareAndSwap(MutationView mutation, long expectedCas, Resolution resolution);
 
     /** Appends {@code mutation} to its document's durable queue, from which the store resolves it (rule 5). */
     void deferMutation(Mutation mutation);
@@ -84,7 +86,7 @@ public interface TargetStore {
      *
      * @param resolved the range's entries that were passed since the last call
      */
-    void suspendCommit(List<Mutation> resolved);
+    void suspendCommit(List<MutationView> resolved);
 
     void resumeCommit();
 

@@ -1,5 +1,6 @@
 package io.twinsite.replicator.link;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.LinkAddress;
@@ -112,17 +113,17 @@ public final class Link {
         return payload.getSizeBytes() > 0 || receivedBytes - confirmedReceivedBytes >= CONFIRMATION_THRESHOLD_BYTES;
     }
 
-    public byte[] finishFrame(SectionCompressor compressor, long nowNanos) {
+    /** Replaces the content of {@code frame} with the next frame. */
+    public void finishFrame(SectionCompressor compressor, ByteWriter frame, long nowNanos) {
         var header = new FrameHeader(bootId, epoch, ++sentFrameNumber, lastReceived.frameNumber());
-        byte[] frame = payload.finishFrame(header, compressor);
+        payload.finishFrame(header, compressor, frame);
         if (payloadHasData) {
-            window.recordSent(sentFrameNumber, frame.length, nowNanos);
+            window.recordSent(sentFrameNumber, frame.getSize(), nowNanos);
         }
         payloadHasData = false;
         confirmedReceivedBytes = receivedBytes;
-        sentBytes += frame.length;
+        sentBytes += frame.getSize();
         lastSentNanos = nowNanos;
-        return frame;
     }
 
     public Arrival acceptFrame(FrameHeader header, int frameBytes) {

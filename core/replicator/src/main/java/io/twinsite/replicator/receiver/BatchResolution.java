@@ -1,8 +1,7 @@
 package io.twinsite.replicator.receiver;
 
-import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.replicator.wire.Message;
-import java.util.List;
 
 /**
  * The progress of one admitted batch. An ordinary batch ends early once the store has used its memory allowance. A range
@@ -26,13 +25,7 @@ final class BatchResolution {
     }
 
     static boolean isRange(Message.Batch batch) {
-        List<Mutation> mutations = batch.mutations();
-        for (int index = 0; index < mutations.size(); index++) {
-            if (mutations.get(index).kind().isBodyOmitted()) {
-                return true;
-            }
-        }
-        return false;
+        return MutationViews.countOmittedBodies(batch.mutations()) > 0;
     }
 
     int getResolvedCount() {

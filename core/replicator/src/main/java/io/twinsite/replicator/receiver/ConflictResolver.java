@@ -1,7 +1,7 @@
 package io.twinsite.replicator.receiver;
 
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -20,20 +20,20 @@ final class ConflictResolver {
     private long failedSwapCount;
     private long deferredCount;
 
-    void resolveMutation(TargetStore target, Mutation mutation, boolean mustDeferWrite) {
+    void resolveMutation(TargetStore target, MutationView mutation, boolean mustDeferWrite) {
         resolvedCount++;
         try {
             commitMutation(target, mutation, mustDeferWrite);
         } catch (MalformedDataException exception) {
             // The checkpoint may have advanced without a verdict, so a link reset would skip the mutation.
             throw new IllegalStateException(
-                    "the target cannot decode its data: sequence=" + mutation.sequence(), exception);
+                    "the target cannot decode its data: sequence=" + mutation.getSequence(), exception);
         }
     }
 
-    private void commitMutation(TargetStore target, Mutation mutation, boolean mustDeferWrite) {
-        if (!mutation.kind().isWrite()) {
-            target.applyEntry(mutation);
+    private void commitMutation(TargetStore target, MutationView mutation, boolean mustDeferWrite) {
+        if (!mutation.getKind().isWrite()) {
+            target.applyEntry(mutation.toMutation());
             return;
         }
         for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS && !mustDeferWrite; attempt++) {
@@ -54,11 +54,11 @@ final class ConflictResolver {
                 resolvedCount + duplicateCount, duplicateCount, metadataReadCount, failedSwapCount, deferredCount);
     }
 
-    private boolean tryResolveWrite(TargetStore target, Mutation write) {
+    private boolean tryResolveWrite(TargetStore target, MutationView write) {
         metadataReadCount++;
-        return switch (target.readMetadata(write.key())) {
-            case MetadataResult.Found(var version, var vector, long cas) ->
-                swapDecision(target, write, version, vector, cas);
+        return switch (target.readMetadata(write.getKey())) {
+            case MetadataResult.Found found ->
+                swapDecision(target, write, found.version(), found.vector(), found.cas());
             case MetadataResult.NotFound() ->
                 swapDecision(target, write, Version.NONE, VersionVector.EMPTY, MetadataResult.ABSENT_CAS);
             case MetadataResult.Locked() -> {
@@ -69,13 +69,17 @@ final class ConflictResolver {
     }
 
     private static boolean swapDecision(
-            TargetStore target, Mutation write, Version targetVersion, VersionVector targetVector, long expectedCas) {
-        var resolution = Resolution.resolveWrite(write.version(), write.vector(), targetVersion, targetVector);
+            TargetStore target,
+            MutationView write,
+            Version targetVersion,
+            VersionVector targetVector,
+            long expectedCas) {
+        var resolution = Resolution.resolveWrite(write.getVersion(), write.getVector(), targetVersion, targetVector);
         return target.compareAndSwap(write, expectedCas, resolution);
     }
 
-    private void deferWrite(TargetStore target, Mutation write) {
+    private void deferWrite(TargetStore target, MutationView write) {
         deferredCount++;
-        target.deferMutation(write);
+        target.deferMutation(write.toMutation());
     }
 }

@@ -82,7 +82,7 @@ public final class InboundPacer {
     void recordBatch(InboundSession session, Message.Batch batch, long nowNanos) {
         long sizeBytes = batch.sizeBytes();
         if (sizeBytes >= MIN_LARGE_BATCH_BYTES && !isStalledAlone(session)) {
-            long lastSequence = batch.mutations().getLast().sequence();
+            long lastSequence = batch.mutations().getLast().getSequence();
             pendingBatches.add(new PendingBatch(session, lastSequence, sizeBytes, nowNanos, guaranteedCount > 0));
             addUncommittedBytes(pendingBatches.getLast(), sizeBytes);
         }

@@ -2,7 +2,7 @@ package io.twinsite.replicator.receiver;
 
 import io.twinsite.model.FragmentAssembler;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.link.Link;
@@ -54,7 +54,7 @@ final class InboundSession {
 
     /** Throws {@link MalformedDataException} unless {@code batch} continues or repeats the stream. */
     void requireNoGap(Message.Batch batch) {
-        long firstSequence = batch.mutations().getFirst().sequence();
+        long firstSequence = batch.mutations().getFirst().getSequence();
         if (firstSequence > receivedSequence + 1) {
             throw new MalformedDataException("stream has a gap: partition=%d, sequence=%d, expected=%d"
                     .formatted(partition, firstSequence, receivedSequence + 1));
@@ -62,14 +62,14 @@ final class InboundSession {
     }
 
     /** Resolves a mutation beyond the checkpoint; any other is a duplicate (rule 4). */
-    void applyMutation(Mutation mutation, ConflictResolver resolver, boolean mustDeferWrite) {
+    void applyMutation(MutationView mutation, ConflictResolver resolver, boolean mustDeferWrite) {
         if (mutation.isSessionDictionary()) {
-            target.applyEntry(mutation);
-        } else if (mutation.sequence() <= receivedSequence) {
+            target.applyEntry(mutation.toMutation());
+        } else if (mutation.getSequence() <= receivedSequence) {
             resolver.countDuplicate();
         } else {
             resolver.resolveMutation(target, mutation, mustDeferWrite);
-            receivedSequence = mutation.sequence();
+            receivedSequence = mutation.getSequence();
         }
     }
 

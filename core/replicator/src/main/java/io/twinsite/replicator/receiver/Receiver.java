@@ -1,15 +1,15 @@
 package io.twinsite.replicator.receiver;
 
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.link.Link;
+import io.twinsite.replicator.wire.DecodedPayload;
 import io.twinsite.replicator.wire.Message;
-import io.twinsite.replicator.wire.PayloadDecoder;
 import io.twinsite.replicator.wire.SectionCompressor;
 import java.util.BitSet;
 import java.util.List;
@@ -90,8 +90,8 @@ public final class Receiver {
         for (Message message : messages) {
             if (message instanceof Message.Batch batch && targets[batch.partition()] != null) {
                 TargetStore target = targets[batch.partition()];
-                for (Mutation mutation : batch.mutations()) {
-                    loadCount += target.prefetchMetadata(mutation, onLoaded) ? 1 : 0;
+                for (int index = 0; index < batch.mutations().size(); index++) {
+                    loadCount += target.prefetchMetadata(batch.mutations().get(index), onLoaded) ? 1 : 0;
                 }
             }
         }
@@ -196,7 +196,7 @@ public final class Receiver {
         if (payload == null) {
             return List.of();
         }
-        List<Message> messages = PayloadDecoder.decodePayload(payload, 0, payload.length, sourceSite, compressor);
+        List<Message> messages = DecodedPayload.decodeInPlace(payload, sourceSite, compressor);
         for (Message message : messages) {
             boolean isData = message instanceof Message.Batch || message instanceof Message.Bodies;
             if (!isData || ((Message.ToTarget) message).partition() != fragment.partition()) {
@@ -229,7 +229,7 @@ public final class Receiver {
             return List.of();
         }
         Message.Batch batch = resolution.batch;
-        List<Mutation> mutations = batch.mutations();
+        List<MutationView> mutations = batch.mutations();
         int count = resolution.getResolvedCount();
         if (count == mutations.size()) {
             pacer.recordBatch(resolution.session, batch, nowNanos);

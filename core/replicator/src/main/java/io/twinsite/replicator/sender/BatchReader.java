@@ -3,6 +3,8 @@ package io.twinsite.replicator.sender;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.replicator.api.ChangeSource;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,15 +17,16 @@ final class BatchReader {
 
     private BatchReader() {}
 
-    static List<Mutation> readBatch(ChangeSource source, long fromSequence) {
-        return closeBatch(source, source.readMutations(fromSequence, QUANTUM_BYTES));
+    /** Returns views that are valid until the log or {@code page} changes. */
+    static List<MutationView> readBatch(ChangeSource source, long fromSequence, MutationViews page) {
+        source.viewMutations(fromSequence, QUANTUM_BYTES, page);
+        return MutationViews.countOmittedBodies(page) == 0
+                ? page
+                : MutationViews.of(closeBatch(source, MutationViews.toMutations(page)));
     }
 
     /** Extends {@code mutations} to the successors of the bodies that the log has discarded. */
     static List<Mutation> closeBatch(ChangeSource source, List<Mutation> mutations) {
-        if (countOmittedBodies(mutations) == 0) {
-            return mutations;
-        }
         var batch = new ArrayList<>(mutations);
         var keysWithoutSuccessor = new HashSet<Key>();
         int length = 0;
@@ -39,13 +42,5 @@ final class BatchReader {
             }
         }
         return batch.subList(0, length);
-    }
-
-    static int countOmittedBodies(List<Mutation> mutations) {
-        int omittedCount = 0;
-        for (int index = 0; index < mutations.size(); index++) {
-            omittedCount += mutations.get(index).kind().isBodyOmitted() ? 1 : 0;
-        }
-        return omittedCount;
     }
 }

@@ -2,6 +2,8 @@ package io.twinsite.replicator.sender;
 
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationRanges;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.RangeReader;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.replicator.api.ChangeSource;
@@ -50,6 +52,8 @@ final class OutboundSession {
     private final ArrayDeque<SentBatch> unacknowledgedBatches = new ArrayDeque<>();
     private final ArrayDeque<Long> requestedBodies = new ArrayDeque<>();
     private final ArrayDeque<Mutation> unsentDictionaries = new ArrayDeque<>();
+    private final Supplier<List<MutationView>> nextBatchReader = this::readNextBatch;
+
     private boolean streaming;
     private long reportedBranchId = StreamPosition.NO_BRANCH;
     private long sentSequence;
@@ -216,7 +220,7 @@ final class OutboundSession {
         Mutation dictionary = unsentDictionaries.poll();
         if (dictionary != null) {
             sendMessage(
-                    new Message.Batch(partition, List.of(dictionary)),
+                    new Message.Batch(partition, List.of(MutationView.of(dictionary))),
                     dictionary.getSizeBytes(),
                     /* isReserved= */ false);
         }
@@ -224,13 +228,16 @@ final class OutboundSession {
     }
 
     private int sendNextBatch() {
-        List<Mutation> batch = tryRead(() -> BatchReader.readBatch(source, getNextSequence()));
+        List<MutationView> batch = tryRead(nextBatchReader);
         var message = batch == null ? null : new Message.Batch(partition, batch);
-        if (message == null || !tryAdmitBatch(message)) {
-            return 0;
-        }
-        context.progressCount += message.mutations().size();
-        return sendBatch(message);
+        int sentCount = message != null && tryAdmitBatch(message) ? sendBatch(message) : 0;
+        context.progressCount += sentCount;
+        context.page.clear();
+        return sentCount;
+    }
+
+    private List<MutationView> readNextBatch() {
+        return BatchReader.readBatch(source, getNextSequence(), context.page);
     }
 
     private boolean tryAdmitBatch(Message.Batch message) {
@@ -240,9 +247,9 @@ final class OutboundSession {
     }
 
     private int sendBatch(Message.Batch message) {
-        List<Mutation> batch = message.mutations();
+        List<MutationView> batch = message.mutations();
         long sizeBytes = message.sizeBytes();
-        sentSequence = batch.getLast().sequence();
+        sentSequence = batch.getLast().getSequence();
         // A rewound batch advances no checkpoint, so no acknowledgement would return its credit.
         boolean isNew = sentSequence > highestSentSequence;
         if (isNew) {
@@ -252,7 +259,7 @@ final class OutboundSession {
             context.getBudget(sizeBytes).reserveBytes(sizeBytes);
         }
         context.sentCount += batch.size();
-        context.elidedCount += BatchReader.countOmittedBodies(batch);
+        context.elidedCount += MutationViews.countOmittedBodies(batch);
         sendMessage(message, sizeBytes, /* isReserved= */ isNew);
         return batch.size();
     }
@@ -374,7 +381,8 @@ final class OutboundSession {
 
     // A range commits as a whole, which delays the target's local writes, so one that saves little is sent in batches.
     private int sendRange(List<Mutation> range, RangeReader reader) {
-        var elided = new Message.Batch(partition, MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED));
+        var elided = new Message.Batch(
+                partition, MutationViews.of(MutationRanges.omitReplacedBodies(range, Mutation.Kind.ELIDED)));
         long rangeBytes = reader.getReadBytes()
                 + MutationRanges.sumSizeBytes(
                         range.subList(reader.getMutations().size(), range.size()));

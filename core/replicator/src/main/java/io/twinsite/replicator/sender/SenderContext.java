@@ -1,5 +1,6 @@
 package io.twinsite.replicator.sender;
 
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.Site;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ final class SenderContext {
 
     final Site localSite;
     final DrainMonitor drainMonitor;
+
+    /** Views the batch that a session is encoding, and is otherwise empty. */
+    final MutationViews page = new MutationViews();
 
     /** Measures the streams' work in log entries. Unlike {@link #sentCount}, it also advances within a range. */
     long progressCount;

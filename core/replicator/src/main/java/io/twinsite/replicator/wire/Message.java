@@ -1,7 +1,8 @@
 package io.twinsite.replicator.wire;
 
 import io.twinsite.model.Mutation;
-import io.twinsite.model.MutationRanges;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import java.util.List;
@@ -22,10 +23,13 @@ public sealed interface Message {
     /** Starts a handshake, which replaces any earlier one. */
     record Open(int partition, long nonce, StreamOffer offer) implements ToTarget {}
 
-    /** One or more consecutive mutations that the target commits together. {@code sizeBytes} is not transmitted. */
-    record Batch(int partition, List<Mutation> mutations, long sizeBytes) implements ToTarget {
-        public Batch(int partition, List<Mutation> mutations) {
-            this(partition, mutations, MutationRanges.sumSizeBytes(mutations));
+    /**
+     * One or more consecutive mutations that the target commits together. {@code sizeBytes} is not transmitted. The views
+     * are valid as long as their source's log page or their {@link DecodedPayload}.
+     */
+    record Batch(int partition, List<MutationView> mutations, long sizeBytes) implements ToTarget {
+        public Batch(int partition, List<MutationView> mutations) {
+            this(partition, mutations, MutationViews.sumSizeBytes(mutations));
         }
     }
 

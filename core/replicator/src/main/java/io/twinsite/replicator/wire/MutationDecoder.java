@@ -3,14 +3,16 @@ package io.twinsite.replicator.wire;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes what one {@link MutationEncoder} wrote. */
@@ -29,32 +31,41 @@ final class MutationDecoder {
         this.verbatim = verbatim;
     }
 
-    /** Reads the mutation that follows {@code predecessors} in its message. */
-    Mutation readMutation(long sequence, List<Mutation> predecessors) {
+    /** Adds the next mutation to {@code views}, whose last {@code predecessorCount} precede it in its message. */
+    void readMutation(long sequence, MutationViews views, int predecessorCount) {
         int head = messages.readByte();
         var kind = Mutation.Kind.fromCode(head & WireFormat.KIND_MASK);
-        Mutation earlier = (head & WireFormat.REPEATED_KEY) == 0 ? null : readReference(predecessors);
-        Key key = earlier == null ? readKey() : earlier.key();
+        MutationView earlier = (head & WireFormat.REPEATED_KEY) == 0 ? null : readReference(views, predecessorCount);
+        Key key = earlier == null ? readKey() : earlier.getKey();
         previousTimestamp = readTimestamp();
         int vectorMode = head & WireFormat.VECTOR_MASK;
         boolean explicit = vectorMode == WireFormat.VECTOR_EXPLICIT;
         var version = new Version(previousTimestamp, explicit ? Site.fromId(messages.readByte()) : sourceSite);
-        VersionVector vector = explicit
-                ? VersionVector.readFrom(messages)
-                : VersionVector.EMPTY
-                        .withVersion(version)
-                        .withEntry(sourceSite.getPeer(), readPeerEntry(vectorMode, earlier));
-        Content content = WireFormat.hasContent(kind) ? readContent(head) : Content.EMPTY;
-        return new Mutation(sequence, kind, key, version, vector, content, 0);
+        // The vector is built in one place, so that the compiler can remove its allocation.
+        long eastEntry;
+        long westEntry;
+        if (explicit) {
+            eastEntry = messages.readLong();
+            westEntry = messages.readLong();
+        } else {
+            long peerEntry = readPeerEntry(vectorMode, earlier);
+            eastEntry = sourceSite == Site.EAST ? previousTimestamp : peerEntry;
+            westEntry = sourceSite == Site.EAST ? peerEntry : previousTimestamp;
+        }
+        MutationView view =
+                views.addView().wrapFields(sequence, kind, key, version, new VersionVector(eastEntry, westEntry));
+        if (WireFormat.hasContent(kind)) {
+            readContent(head, view.getContent());
+        }
     }
 
-    private Mutation readReference(List<Mutation> predecessors) {
+    private MutationView readReference(MutationViews views, int predecessorCount) {
         int distance = messages.readVarInt();
-        if (distance < 1 || distance > predecessors.size()) {
-            throw new MalformedDataException("key reference must be in [1, limit]: distance=%d, limit=%d"
-                    .formatted(distance, predecessors.size()));
+        if (distance < 1 || distance > predecessorCount) {
+            throw new MalformedDataException(
+                    "key reference must be in [1, limit]: distance=%d, limit=%d".formatted(distance, predecessorCount));
         }
-        return predecessors.get(predecessors.size() - distance);
+        return views.get(views.size() - distance);
     }
 
     private Key readKey() {
@@ -63,9 +74,10 @@ final class MutationDecoder {
             throw new MalformedDataException("key prefix exceeds the previous key: prefixLength=%d, limit=%d"
                     .formatted(prefixLength, previousKey.length));
         }
-        byte[] suffix = messages.readRaw(messages.readByte());
-        previousKey = Arrays.copyOf(previousKey, prefixLength + suffix.length);
-        System.arraycopy(suffix, 0, previousKey, prefixLength, suffix.length);
+        int suffixLength = messages.readByte();
+        int suffixOffset = messages.skipBytes(suffixLength);
+        previousKey = Arrays.copyOf(previousKey, prefixLength + suffixLength);
+        System.arraycopy(messages.getBuffer(), suffixOffset, previousKey, prefixLength, suffixLength);
         return new Key(previousKey);
     }
 
@@ -77,17 +89,17 @@ final class MutationDecoder {
         return (physicalPart << WireFormat.COUNTER_BITS) | counter;
     }
 
-    private long readPeerEntry(int vectorMode, @Nullable Mutation earlier) {
+    private long readPeerEntry(int vectorMode, @Nullable MutationView earlier) {
         if (vectorMode != WireFormat.PEER_ENTRY_REPEATED) {
             return vectorMode == WireFormat.PEER_ENTRY_ZERO ? 0 : readTimestamp();
         }
         if (earlier == null) {
             throw new MalformedDataException("repeated vector entry has no key reference: vectorMode=" + vectorMode);
         }
-        return earlier.vector().getEntry(sourceSite.getPeer());
+        return earlier.getVector().getEntry(sourceSite.getPeer());
     }
 
-    private Content readContent(int head) {
+    private void readContent(int head, ContentView content) {
         Attributes attributes = Attributes.EMPTY;
         if ((head & WireFormat.SAME_FORMAT) == 0) {
             flags = messages.readInt();
@@ -95,7 +107,11 @@ final class MutationDecoder {
             attributes = Attributes.readFrom(messages);
         }
         int bodyLength = messages.readVarInt();
-        byte[] body = (encoding == Content.RAW ? messages : verbatim).readRaw(bodyLength);
-        return new Content(flags, encoding, body, attributes);
+        ByteReader section = encoding == Content.RAW ? messages : verbatim;
+        if (attributes.getSizeBytes() == 0) {
+            content.wrapBody(flags, encoding, section.getBuffer(), section.skipBytes(bodyLength), bodyLength);
+        } else {
+            content.wrap(new Content(flags, encoding, section.readRaw(bodyLength), attributes));
+        }
     }
 }

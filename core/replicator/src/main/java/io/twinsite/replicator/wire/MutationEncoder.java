@@ -2,8 +2,10 @@ package io.twinsite.replicator.wire;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
-import io.twinsite.model.Mutation;
+import io.twinsite.model.Limits;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Site;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the mutations of one payload, each relative to its predecessor. Omits sequences and creation times. */
 final class MutationEncoder {
+    private static final byte[] NO_BYTES = {};
+
     private final Site sourceSite;
     private final ByteWriter messages;
     private final ByteWriter verbatim;
-    private byte[] previousKey = {};
+    private final byte[] previousKey = new byte[Limits.MAX_KEY_BYTES];
+    private int previousKeyLength;
     private long previousTimestamp;
-    private Content previousContent = Content.EMPTY;
+    private int previousFlags;
+    private int previousEncoding = Content.RAW;
     private int rawBodyBytes;
 
     MutationEncoder(Site sourceSite, ByteWriter messages, ByteWriter verbatim) {
@@ -27,60 +33,70 @@ final class MutationEncoder {
         this.verbatim = verbatim;
     }
 
+    /** Starts another payload. */
+    void clear() {
+        previousKeyLength = 0;
+        previousTimestamp = 0;
+        previousFlags = 0;
+        previousEncoding = Content.RAW;
+        rawBodyBytes = 0;
+    }
+
     int getRawBodyBytes() {
         return rawBodyBytes;
     }
 
-    void writeBatch(List<Mutation> mutations) {
+    void writeBatch(List<MutationView> mutations) {
         // Only keys of omitted bodies are indexed: they are certain to repeat, and other batches need no map.
         Map<Key, Integer> indexByKey = null;
         for (int index = 0; index < mutations.size(); index++) {
-            Mutation mutation = mutations.get(index);
-            Integer earlierIndex = indexByKey == null ? null : indexByKey.get(mutation.key());
+            MutationView mutation = mutations.get(index);
+            Integer earlierIndex = indexByKey == null ? null : indexByKey.get(mutation.getKey());
             if (earlierIndex == null) {
                 writeMutation(mutation);
             } else {
                 writeMutation(mutation, mutations.get(earlierIndex), index - earlierIndex);
             }
-            if (mutation.kind().isBodyOmitted()) {
+            if (mutation.getKind().isBodyOmitted()) {
                 indexByKey = indexByKey == null ? new HashMap<>() : indexByKey;
-                indexByKey.put(mutation.key(), index);
+                indexByKey.put(mutation.getKey(), index);
             }
         }
     }
 
-    void writeMutation(Mutation mutation) {
+    void writeMutation(MutationView mutation) {
         writeMutation(mutation, null, 0);
     }
 
-    private void writeMutation(Mutation mutation, @Nullable Mutation earlier, int distance) {
+    private void writeMutation(MutationView mutation, @Nullable MutationView earlier, int distance) {
         int vectorMode = selectVectorMode(mutation, earlier);
-        boolean sameFormat = hasSameFormat(mutation.content());
-        messages.writeByte(mutation.kind().getCode()
+        boolean sameFormat = hasSameFormat(mutation.getContent());
+        messages.writeByte(mutation.getKind().getCode()
                 | vectorMode
                 | (sameFormat ? WireFormat.SAME_FORMAT : 0)
                 | (earlier != null ? WireFormat.REPEATED_KEY : 0));
         if (earlier == null) {
-            writeKey(mutation.key().getBytes());
+            writeKey(mutation);
         } else {
             messages.writeVarLong(distance);
         }
-        writeTimestamp(mutation.version().timestamp());
-        previousTimestamp = mutation.version().timestamp();
+        writeTimestamp(mutation.getVersion().timestamp());
+        previousTimestamp = mutation.getVersion().timestamp();
         if (vectorMode == WireFormat.PEER_ENTRY_EXPLICIT) {
             writeTimestamp(getPeerEntry(mutation));
         } else if (vectorMode == WireFormat.VECTOR_EXPLICIT) {
-            messages.writeByte(mutation.version().site().getId());
-            mutation.vector().writeTo(messages);
+            messages.writeByte(mutation.getVersion().site().getId());
+            mutation.getVector().writeTo(messages);
         }
-        if (WireFormat.hasContent(mutation.kind())) {
-            writeContent(mutation.content(), sameFormat);
+        if (WireFormat.hasContent(mutation.getKind())) {
+            writeContent(mutation.getContent(), sameFormat);
         }
     }
 
-    private int selectVectorMode(Mutation mutation, @Nullable Mutation earlier) {
-        if (mutation.version().site() != sourceSite
-                || mutation.vector().getEntry(sourceSite) != mutation.version().timestamp()) {
+    private int selectVectorMode(MutationView mutation, @Nullable MutationView earlier) {
+        if (mutation.getVersion().site() != sourceSite
+                || mutation.getVector().getEntry(sourceSite)
+                        != mutation.getVersion().timestamp()) {
             return WireFormat.VECTOR_EXPLICIT;
         }
         if (getPeerEntry(mutation) == 0) {
@@ -90,23 +106,27 @@ final class MutationEncoder {
         return repeated ? WireFormat.PEER_ENTRY_REPEATED : WireFormat.PEER_ENTRY_EXPLICIT;
     }
 
-    private long getPeerEntry(Mutation mutation) {
-        return mutation.vector().getEntry(sourceSite.getPeer());
+    private long getPeerEntry(MutationView mutation) {
+        return mutation.getVector().getEntry(sourceSite.getPeer());
     }
 
-    private boolean hasSameFormat(Content content) {
-        return content.flags() == previousContent.flags()
-                && content.encoding() == previousContent.encoding()
-                && content.userAttributes().getSizeBytes() == 0;
+    private boolean hasSameFormat(ContentView content) {
+        return content.getFlags() == previousFlags
+                && content.getEncoding() == previousEncoding
+                && content.getUserAttributeBytes() == 0;
     }
 
-    private void writeKey(byte[] key) {
-        int mismatchIndex = Arrays.mismatch(previousKey, key);
-        int prefixLength = mismatchIndex < 0 ? key.length : mismatchIndex;
+    private void writeKey(MutationView mutation) {
+        byte[] buffer = mutation.getKeyBuffer();
+        int offset = mutation.getKeyOffset();
+        int length = mutation.getKeyLength();
+        int mismatchIndex = Arrays.mismatch(previousKey, 0, previousKeyLength, buffer, offset, offset + length);
+        int prefixLength = mismatchIndex < 0 ? length : mismatchIndex;
         messages.writeByte(prefixLength);
-        messages.writeByte(key.length - prefixLength);
-        messages.writeRaw(key, prefixLength, key.length - prefixLength);
-        previousKey = key;
+        messages.writeByte(length - prefixLength);
+        messages.writeRaw(buffer, offset + prefixLength, length - prefixLength);
+        System.arraycopy(buffer, offset, previousKey, 0, length);
+        previousKeyLength = length;
     }
 
     /** Writes the zigzag difference of the physical part, one bit for "has a counter", and then the counter. */
@@ -120,20 +140,18 @@ final class MutationEncoder {
         }
     }
 
-    private void writeContent(Content content, boolean sameFormat) {
+    private void writeContent(ContentView content, boolean sameFormat) {
         if (!sameFormat) {
-            messages.writeInt(content.flags());
-            messages.writeInt(content.encoding());
-            content.userAttributes().writeTo(messages);
+            previousFlags = content.getFlags();
+            previousEncoding = content.getEncoding();
+            messages.writeInt(previousFlags);
+            messages.writeInt(previousEncoding);
+            content.decodeWithBody(NO_BYTES).userAttributes().writeTo(messages);
         }
-        byte[] body = content.body();
-        messages.writeVarLong(body.length);
-        if (content.encoding() == Content.RAW) {
-            messages.writeRaw(body, 0, body.length);
-            rawBodyBytes += body.length;
-        } else {
-            verbatim.writeRaw(body, 0, body.length);
-        }
-        previousContent = content;
+        boolean isRaw = content.getEncoding() == Content.RAW;
+        messages.writeVarLong(content.getBodyBytes());
+        (isRaw ? messages : verbatim)
+                .writeRaw(content.getBodyBuffer(), content.getBodyOffset(), content.getBodyBytes());
+        rawBodyBytes += isRaw ? content.getBodyBytes() : 0;
     }
 }

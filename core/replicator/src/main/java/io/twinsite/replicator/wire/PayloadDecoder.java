@@ -2,7 +2,7 @@ package io.twinsite.replicator.wire;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -10,25 +10,28 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Decodes what a {@link PayloadEncoder} wrote. */
-public final class PayloadDecoder {
+final class PayloadDecoder {
     private final ByteReader messages;
     private final ByteReader verbatim;
     private final MutationDecoder mutationDecoder;
+    private final MutationViews views;
 
-    private PayloadDecoder(Site sourceSite, ByteReader messages, ByteReader verbatim) {
+    private PayloadDecoder(Site sourceSite, ByteReader messages, ByteReader verbatim, MutationViews views) {
+        this.views = views;
         this.messages = messages;
         this.verbatim = verbatim;
         this.mutationDecoder = new MutationDecoder(sourceSite, messages, verbatim);
     }
 
     /**
-     * Returns the payload's messages, which keep no reference to {@code buffer}.
+     * Returns the messages that {@code payload} has left. Its batches are added to {@code views}, and refer to its array.
      *
      * @throws MalformedDataException if the bytes are not a payload
      */
-    public static List<Message> decodePayload(
-            byte[] buffer, int offset, int length, Site sourceSite, SectionCompressor compressor) {
-        var reader = new ByteReader(buffer, offset, length);
+    static List<Message> decodePayload(
+            ByteReader payload, Site sourceSite, SectionCompressor compressor, MutationViews views) {
+        byte[] buffer = payload.getBuffer();
+        ByteReader reader = payload;
         int verbatimLength = reader.readVarInt();
         var verbatim = new ByteReader(buffer, reader.skipBytes(verbatimLength), verbatimLength);
         int decompressedLength = reader.readVarInt();
@@ -36,7 +39,7 @@ public final class PayloadDecoder {
             reader = new ByteReader(compressor.decompressSection(
                     buffer, reader.getPosition(), reader.getRemainingBytes(), decompressedLength));
         }
-        var decoder = new PayloadDecoder(sourceSite, reader, verbatim);
+        var decoder = new PayloadDecoder(sourceSite, reader, verbatim, views);
         var decoded = new ArrayList<Message>();
         while (reader.hasRemaining()) {
             decoded.add(decoder.readMessage());
@@ -76,11 +79,10 @@ public final class PayloadDecoder {
 
     private Message readBatch(int partition, int mutationCount) {
         long firstSequence = messages.readVarLong();
-        var mutations = new ArrayList<Mutation>(mutationCount);
         for (int index = 0; index < mutationCount; index++) {
-            mutations.add(mutationDecoder.readMutation(firstSequence + index, mutations));
+            mutationDecoder.readMutation(firstSequence + index, views, index);
         }
-        return new Message.Batch(partition, mutations);
+        return new Message.Batch(partition, views.subList(views.size() - mutationCount, views.size()));
     }
 
     private Message readAcknowledgement(int partition) {
@@ -90,11 +92,11 @@ public final class PayloadDecoder {
 
     private Message readBodies(int partition) {
         long throughSequence = messages.readVarLong();
-        var mutations = new ArrayList<Mutation>();
+        var bodies = new MutationViews();
         for (int remaining = messages.readCount(); remaining > 0; remaining--) {
-            mutations.add(mutationDecoder.readMutation(throughSequence - messages.readVarLong(), mutations));
+            mutationDecoder.readMutation(throughSequence - messages.readVarLong(), bodies, bodies.size());
         }
-        return new Message.Bodies(partition, throughSequence, mutations);
+        return new Message.Bodies(partition, throughSequence, MutationViews.toMutations(bodies));
     }
 
     private Message readBodyRequest(int partition) {

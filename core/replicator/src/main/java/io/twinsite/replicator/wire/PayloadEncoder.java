@@ -3,6 +3,7 @@ package io.twinsite.replicator.wire;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Site;
 import java.util.List;
 
@@ -14,15 +15,12 @@ public final class PayloadEncoder {
 
     private static final int MAX_OVERHEAD_BYTES = 48;
 
-    private final Site sourceSite;
     private final ByteWriter messages = new ByteWriter();
     private final ByteWriter verbatim = new ByteWriter();
-    private final ByteWriter frame = new ByteWriter();
-    private MutationEncoder mutationEncoder;
+    private final MutationEncoder mutationEncoder;
     private int compressibleFragmentBytes;
 
     public PayloadEncoder(Site sourceSite) {
-        this.sourceSite = sourceSite;
         this.mutationEncoder = new MutationEncoder(sourceSite, messages, verbatim);
     }
 
@@ -76,18 +74,17 @@ public final class PayloadEncoder {
         }
     }
 
-    /** Returns the frame and empties this encoder. */
-    public byte[] finishFrame(FrameHeader header, SectionCompressor compressor) {
+    /** Replaces the content of {@code frame} with the frame, and empties this encoder. */
+    public void finishFrame(FrameHeader header, SectionCompressor compressor, ByteWriter frame) {
         frame.clear();
         header.writeTo(frame);
         if (shouldCompress()) {
-            byte[] compressed = compressor.compressSection(messages.getBuffer(), messages.getSize());
-            writeSections(frame, messages.getSize(), compressed, compressed.length);
+            ByteReader compressed = compressor.compressSection(messages.getBuffer(), messages.getSize());
+            writeSections(frame, messages.getSize(), compressed.getBuffer(), compressed.getRemainingBytes());
         } else {
             writeSections(frame, 0, messages.getBuffer(), messages.getSize());
         }
         clear();
-        return frame.toByteArray();
     }
 
     /** Returns the uncompressed payload, for division into fragments. */
@@ -100,7 +97,7 @@ public final class PayloadEncoder {
     public void clear() {
         messages.clear();
         verbatim.clear();
-        mutationEncoder = new MutationEncoder(sourceSite, messages, verbatim);
+        mutationEncoder.clear();
         compressibleFragmentBytes = 0;
     }
 
@@ -127,14 +124,14 @@ public final class PayloadEncoder {
     }
 
     private void writeBatch(Message.Batch batch) {
-        List<Mutation> mutations = batch.mutations();
+        List<MutationView> mutations = batch.mutations();
         if (mutations.size() == 1) {
             writeType(WireFormat.SINGLE_MUTATION_BATCH, batch.partition());
         } else {
             writeType(WireFormat.BATCH, batch.partition());
             messages.writeVarLong(mutations.size() - 1L);
         }
-        messages.writeVarLong(mutations.getFirst().sequence());
+        messages.writeVarLong(mutations.getFirst().getSequence());
         mutationEncoder.writeBatch(mutations);
     }
 
@@ -144,7 +141,7 @@ public final class PayloadEncoder {
         messages.writeVarLong(bodies.mutations().size());
         for (Mutation mutation : bodies.mutations()) {
             messages.writeVarLong(bodies.throughSequence() - mutation.sequence());
-            mutationEncoder.writeMutation(mutation);
+            mutationEncoder.writeMutation(MutationView.of(mutation));
         }
     }
 

@@ -4,8 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
-import java.util.Arrays;
 
 /** Compresses and decompresses message sections with reused zstd contexts, which hold native memory. */
 public final class SectionCompressor implements AutoCloseable {
@@ -14,9 +14,16 @@ public final class SectionCompressor implements AutoCloseable {
     private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
 
-    byte[] compressSection(byte[] section, int length) {
-        var output = new byte[Math.toIntExact(Zstd.compressBound(length))];
-        return Arrays.copyOf(output, compressor.compressByteArray(output, 0, output.length, section, 0, length));
+    /** Grows to the bound of the largest frame, which holds at most one fragment or batch beyond its limit. */
+    private byte[] output = {};
+
+    /** Returns the compressed bytes, which start their array and are valid until the next call. */
+    ByteReader compressSection(byte[] section, int length) {
+        int maxBytes = Math.toIntExact(Zstd.compressBound(length));
+        if (output.length < maxBytes) {
+            output = new byte[Math.max(maxBytes, 2 * output.length)];
+        }
+        return new ByteReader(output, 0, compressor.compressByteArray(output, 0, output.length, section, 0, length));
     }
 
     byte[] decompressSection(byte[] buffer, int offset, int length, int expectedLength) {

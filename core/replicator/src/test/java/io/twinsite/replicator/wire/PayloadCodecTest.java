@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -30,6 +32,8 @@ class PayloadCodecTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final PayloadEncoder encoder = new PayloadEncoder(Site.WEST);
 
+    private final DecodedPayload payload = new DecodedPayload();
+
     @AutoClose
     private final SectionCompressor compressor = new SectionCompressor();
 
@@ -38,7 +42,7 @@ class PayloadCodecTest {
         for (int iteration = 0; iteration < 500; iteration++) {
             List<Message> messages = createMessages();
 
-            assertThat(decodeFrame(encodeFrame(messages))).isEqualTo(messages);
+            assertThat(toValues(decodeFrame(encodeFrame(messages)))).isEqualTo(toValues(messages));
         }
     }
 
@@ -68,14 +72,25 @@ class PayloadCodecTest {
 
     private byte[] encodeFrame(List<Message> messages) {
         messages.forEach(encoder::addMessage);
-        return encoder.finishFrame(HEADER, compressor);
+        var frame = new ByteWriter();
+        encoder.finishFrame(HEADER, compressor, frame);
+        return frame.toByteArray();
     }
 
     private List<Message> decodeFrame(byte[] frame) {
         var reader = new ByteReader(frame);
         FrameHeader.readFrom(reader);
-        return PayloadDecoder.decodePayload(
-                frame, reader.getPosition(), reader.getRemainingBytes(), Site.WEST, compressor);
+        payload.tryRelease();
+        return payload.decodeCopy(reader, Site.WEST, compressor);
+    }
+
+    /** Views have no equality, so each batch becomes its partition, its size and its mutations. */
+    private static List<Object> toValues(List<Message> messages) {
+        return messages.stream()
+                .map(message -> message instanceof Message.Batch batch
+                        ? List.of(batch.partition(), batch.sizeBytes(), MutationViews.toMutations(batch.mutations()))
+                        : message)
+                .toList();
     }
 
     private List<Message> createMessages() {
@@ -84,7 +99,8 @@ class PayloadCodecTest {
                 new Message.Open(1023, random.nextLong(), new StreamOffer(1, 2, 3, 4, 5)),
                 new Message.Open(0, 1, new StreamOffer(1, 2, 3, 4, 5, new StreamOffer.Predecessor(6, 7))),
                 new Message.Opened(4, random.nextLong(), new StreamPosition(5, 6, random.nextInt())),
-                new Message.Batch(random.nextInt(1024), createMutations()),
+                new Message.Batch(random.nextInt(1024), MutationViews.of(createMutations())),
+                new Message.Batch(5, MutationViews.of(createMutations())),
                 new Message.Bodies(2, 200, createMutations()),
                 new Message.BodyRequest(3, List.of(4L, 900L)),
                 new Message.Acknowledgement(9, 100, 98),

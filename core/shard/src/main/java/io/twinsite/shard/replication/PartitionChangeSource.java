@@ -1,6 +1,7 @@
 package io.twinsite.shard.replication;
 
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamOffer;
@@ -70,8 +71,8 @@ public final class PartitionChangeSource implements ChangeSource {
     }
 
     @Override
-    public List<Mutation> readMutations(long fromSequence, int maxBytes) {
-        return stream.readMutations(fromSequence, maxBytes);
+    public void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
+        stream.viewMutations(fromSequence, maxBytes, page);
     }
 
     @Override

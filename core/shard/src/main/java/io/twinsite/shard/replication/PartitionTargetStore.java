@@ -1,10 +1,14 @@
 package io.twinsite.shard.replication;
 
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.backlog.MissingBodies;
@@ -28,6 +32,27 @@ public final class PartitionTargetStore implements TargetStore {
     private final MissingBodies missingBodies;
     private final InboundAdmission admission;
     private final InboundThrottle throttle;
+
+    private final FoundMetadata found = new FoundMetadata();
+
+    private static final class FoundMetadata implements MetadataResult.Found {
+        DocumentMetadata metadata = DocumentMetadata.ABSENT;
+
+        @Override
+        public Version version() {
+            return metadata.version();
+        }
+
+        @Override
+        public VersionVector vector() {
+            return metadata.vector();
+        }
+
+        @Override
+        public long cas() {
+            return metadata.cas();
+        }
+    }
 
     public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace, InboundThrottle throttle) {
         this.throttle = throttle;
@@ -61,7 +86,7 @@ public final class PartitionTargetStore implements TargetStore {
 
     // A site that recovers from this one refuses reads until its control entries and its scan have passed.
     @Override
-    public boolean isClosingFor(List<Mutation> batch) {
+    public boolean isClosingFor(List<MutationView> batch) {
         for (int index = 0; index < batch.size(); index++) {
             if (stream.mayNeedDiskSpace(batch.get(index))) {
                 return isClosing();
@@ -101,23 +126,22 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public boolean prefetchMetadata(Mutation mutation, Runnable onLoaded) {
+    public boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
         return stream.prefetchMetadata(mutation, onLoaded);
     }
 
     @Override
     public MetadataResult readMetadata(Key key) {
-        InboundStream.Metadata metadata = stream.readMetadata(key);
+        DocumentMetadata metadata = stream.readMetadata(key);
         if (metadata.cas() == Condition.LOCK_SENTINEL) {
             return LOCKED;
         }
-        return metadata.cas() == MetadataResult.ABSENT_CAS
-                ? NOT_FOUND
-                : new MetadataResult.Found(metadata.version(), metadata.vector(), metadata.cas());
+        found.metadata = metadata;
+        return metadata.cas() == MetadataResult.ABSENT_CAS ? NOT_FOUND : found;
     }
 
     @Override
-    public boolean compareAndSwap(Mutation mutation, long expectedCas, Resolution resolution) {
+    public boolean compareAndSwap(MutationView mutation, long expectedCas, Resolution resolution) {
         return stream.compareAndSwap(mutation, expectedCas, resolution);
     }
 
@@ -132,7 +156,7 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public void suspendCommit(List<Mutation> resolved) {
+    public void suspendCommit(List<MutationView> resolved) {
         partition.getRangeGuard().suspendCommit(resolved);
     }
 

@@ -44,6 +44,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -336,7 +337,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 this,
                 context.getScheduler(),
                 pair.random,
-                (_, frame) -> outgoingFrames.add(frame),
+                (_, buffer, length) -> outgoingFrames.add(Arrays.copyOf(buffer, length)),
                 _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
         partition = new Partition(0, context, this);
         recordedSequence = getStatus().lastSequence();

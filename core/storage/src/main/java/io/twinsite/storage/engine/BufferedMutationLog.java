@@ -4,19 +4,18 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.HeapSizes;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
+import io.twinsite.model.MutationViews;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +26,15 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     /** Range tombstones slow the store's reads, so shorter ranges are deleted key by key. */
     private static final int MIN_RANGE_DELETE_COUNT = 512;
 
+    private static final byte[] NO_BYTES = {};
+
     private final KeySpace space;
     private final BufferedTable spilledChunks;
     private final UnflushedBytes unflushedBytes;
 
-    // Invariant: the entries are, in order, those that only spilledChunks holds, bufferedChunks, and openChunk.
-    private final TreeMap<Long, MutationChunk> bufferedChunks = new TreeMap<>();
-    private final OpenChunk openChunk = new OpenChunk();
+    // Invariant: the entries are, in order, those that only spilledChunks holds, and bufferedChunks.
+    private final BufferedChunks bufferedChunks = new BufferedChunks();
+    private final ByteReader chunkReader = new ByteReader(NO_BYTES);
 
     /** The closed chunk that the latest replacements changed. It is encoded once, before any other access. */
     private @Nullable List<Mutation> editedChunk;
@@ -46,6 +47,11 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private long frozenFirstSequence = 1;
     private long frozenNextSequence = 1;
 
+    @FunctionalInterface
+    private interface SizeVisitor {
+        void visitEntry(long sequence, int sizeBytes);
+    }
+
     BufferedMutationLog(KeySpace space, BufferedTable spilledChunks, UnflushedBytes unflushedBytes) {
         this.space = space;
         this.spilledChunks = spilledChunks;
@@ -54,28 +60,12 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
 
     @Override
     public void appendMutation(Mutation mutation) {
-        requireNextSequence(mutation.sequence());
-        int sizeBytes = mutation.getSizeBytes();
-        if (sizeBytes >= MutationChunk.MAX_BYTES) {
-            // A large body gets a chunk of its own, so that reading its neighbors does not load it.
-            closeOpenChunk();
-            bufferedChunks.put(nextSequence, MutationChunk.of(List.of(mutation)));
-        } else {
-            openChunk.addMutation(mutation);
-        }
-        finishAppend(sizeBytes);
+        reserveEntry(mutation.sequence(), mutation.getSizeBytes()).addMutation(mutation);
     }
 
     @Override
     public void appendWrite(long sequence, RecordView document, long createdMillis) {
-        int sizeBytes = Mutation.getSizeBytes(document);
-        if (sizeBytes >= MutationChunk.MAX_BYTES) {
-            appendMutation(Mutation.ofWrite(sequence, document.decodeDocument(), createdMillis));
-            return;
-        }
-        requireNextSequence(sequence);
-        openChunk.addWrite(sequence, document, createdMillis);
-        finishAppend(sizeBytes);
+        reserveEntry(sequence, Mutation.getSizeBytes(document)).addWrite(sequence, document, createdMillis);
     }
 
     /** Makes the positive {@code sequence} the next one if the log is empty, and returns whether it is the next. */
@@ -87,16 +77,20 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     }
 
     @Override
-    public List<Mutation> readMutations(long fromSequence, int maxBytes) {
+    public void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
         saveEditedChunk();
-        var page = new Page(Math.max(fromSequence, firstSequence), maxBytes);
-        if (page.nextSequence < getFirstOpenSequence()) {
-            readClosedChunks(page.nextSequence, page::addEntries);
+        page.clear();
+        long startSequence = Math.max(fromSequence, firstSequence);
+        long remainingBytes = Math.max(maxBytes, 1);
+        if (startSequence < nextSequence && startSequence < getFirstBufferedSequence()) {
+            remainingBytes = viewSpilledEntries(startSequence, remainingBytes, page);
         }
-        while (page.hasRoom() && page.nextSequence < nextSequence) {
-            page.addEntry(openChunk.getMutation((int) (page.nextSequence - getFirstOpenSequence())));
+        while (remainingBytes > 0 && startSequence + page.size() < nextSequence) {
+            long sequence = startSequence + page.size();
+            ByteReader entries = bufferedChunks.getChunk(sequence).openEntries(sequence, chunkReader);
+            remainingBytes = viewEntries(entries, sequence, remainingBytes, page);
         }
-        return page.mutations;
+        chunkReader.wrap(NO_BYTES, 0, 0);
     }
 
     @Override
@@ -104,9 +98,6 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         long sequence = mutation.sequence();
         if (sequence < firstSequence || sequence >= nextSequence) {
             return;
-        }
-        if (sequence >= getFirstOpenSequence()) {
-            closeOpenChunk();
         }
         List<Mutation> chunk = editChunk(sequence);
         Mutation replaced = chunk.set((int) (sequence - chunk.getFirst().sequence()), mutation);
@@ -121,7 +112,11 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         }
         saveEditedChunk();
         long bufferedSequence = getFirstBufferedSequence();
-        trimBufferedEntries(bufferedSequence, newFirstSequence);
+        visitBufferedSizes(
+                bufferedSequence,
+                newFirstSequence,
+                (entrySequence, sizeBytes) -> resizeEntry(entrySequence, sizeBytes, 0));
+        bufferedChunks.removeChunksBefore(newFirstSequence);
         blockSizes.dropBlocksBefore(newFirstSequence);
         long oldFirstSequence = firstSequence;
         firstSequence = newFirstSequence;
@@ -150,11 +145,10 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     @Override
     public void freezeChanges(List<FrozenChanges> flush) {
         saveEditedChunk();
-        closeOpenChunk();
         spilledChunks.freezeChanges(flush);
         long deleteFromSequence = frozenFirstSequence;
         long deleteToSequence = Math.min(firstSequence, frozenNextSequence);
-        var newChunks = new TreeMap<>(bufferedChunks);
+        var newChunks = bufferedChunks.sealChunks(firstSequence);
         markRangeFrozen();
         flush.add(new FrozenChanges(
                 batch -> {
@@ -162,7 +156,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
                     newChunks.forEach((lastSequence, chunk) ->
                             batch.putValue(space.createKey(lastSequence), chunk.toByteArray()));
                 },
-                () -> bufferedChunks.headMap(frozenNextSequence).clear()));
+                () -> bufferedChunks.removeChunksBefore(frozenNextSequence)));
     }
 
     @Override
@@ -187,8 +181,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     MutationLog copyOnto(KeyValueReader storeSnapshot) {
         saveEditedChunk();
         var copy = new BufferedMutationLog(space, spilledChunks.copyOnto(storeSnapshot), new UnflushedBytes());
-        copy.bufferedChunks.putAll(bufferedChunks);
-        copyOpenChunkTo(copy.bufferedChunks);
+        copy.bufferedChunks.addSealedChunks(bufferedChunks.sealChunks(firstSequence));
         copy.firstSequence = firstSequence;
         copy.nextSequence = nextSequence;
         return copy;
@@ -198,8 +191,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         if (frozenFirstSequence < frozenNextSequence) {
             spilledChunks.deleteKeySpace();
         }
-        bufferedChunks.clear();
-        openChunk.clear();
+        bufferedChunks.removeChunksBefore(Long.MAX_VALUE);
         editedChunk = null;
         firstSequence = sequence;
         nextSequence = sequence;
@@ -212,35 +204,27 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         frozenNextSequence = nextSequence;
     }
 
-    private void requireNextSequence(long sequence) {
+    private MutationChunk reserveEntry(long sequence, int sizeBytes) {
         if (!tryContinueAt(sequence)) {
             throw new IllegalArgumentException("mutation sequences must be consecutive: sequence=%d, lastSequence=%d"
                     .formatted(sequence, getLastSequence()));
         }
-    }
-
-    private void finishAppend(int sizeBytes) {
         resizeEntry(nextSequence++, 0, sizeBytes);
-        if (openChunk.isFull()) {
-            closeOpenChunk();
-        }
-    }
-
-    private long getFirstOpenSequence() {
-        return nextSequence - openChunk.getEntryCount();
+        return bufferedChunks.reserveEntry(sequence, sizeBytes);
     }
 
     /** Returns the first retained sequence that is in memory. */
     private long getFirstBufferedSequence() {
-        return bufferedChunks.isEmpty()
-                ? getFirstOpenSequence()
-                : Math.max(firstSequence, bufferedChunks.firstEntry().getValue().getFirstSequence());
+        return Math.max(firstSequence, bufferedChunks.getFirstSequence(nextSequence));
     }
 
-    private int getBufferedEntryBytes(long sequence) {
-        return sequence >= getFirstOpenSequence()
-                ? openChunk.getEntryBytes((int) (sequence - getFirstOpenSequence()))
-                : bufferedChunks.ceilingEntry(sequence).getValue().getEntryBytes(sequence);
+    private void visitBufferedSizes(long fromSequence, long toSequence, SizeVisitor visitor) {
+        for (long sequence = fromSequence; sequence < toSequence; ) {
+            MutationChunk chunk = bufferedChunks.getChunk(sequence);
+            for (; sequence < toSequence && sequence <= chunk.getLastSequence(); sequence++) {
+                visitor.visitEntry(sequence, chunk.getEntryBytes(sequence));
+            }
+        }
     }
 
     private void resizeEntry(long sequence, int oldBytes, int newBytes) {
@@ -255,33 +239,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private void recountSizes() {
         blockSizes = new BlockSizes();
         blockSizes.dropBlocksBefore(firstSequence);
-        for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
-            blockSizes.addBytes(sequence, getBufferedEntryBytes(sequence));
-        }
-    }
-
-    private void trimBufferedEntries(long fromSequence, long toSequence) {
-        long openSequence = getFirstOpenSequence();
-        for (long sequence = fromSequence; sequence < toSequence; sequence++) {
-            resizeEntry(sequence, getBufferedEntryBytes(sequence), 0);
-        }
-        while (!bufferedChunks.isEmpty() && bufferedChunks.firstKey() < toSequence) {
-            bufferedChunks.pollFirstEntry();
-        }
-        if (toSequence > openSequence) {
-            openChunk.removeFirstEntries((int) (toSequence - openSequence));
-        }
-    }
-
-    private void closeOpenChunk() {
-        copyOpenChunkTo(bufferedChunks);
-        openChunk.clear();
-    }
-
-    private void copyOpenChunkTo(Map<Long, MutationChunk> chunks) {
-        if (openChunk.getEntryCount() > 0) {
-            chunks.put(getLastSequence(), openChunk.copyEntries(getFirstOpenSequence()));
-        }
+        visitBufferedSizes(firstSequence, nextSequence, blockSizes::addBytes);
     }
 
     /** Returns the modifiable entries of the closed chunk that holds {@code sequence}. */
@@ -290,12 +248,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
                 || sequence < editedChunk.getFirst().sequence()
                 || sequence > editedChunk.getLast().sequence()) {
             saveEditedChunk();
-            var mutations = new ArrayList<Mutation>();
-            readClosedChunks(sequence, chunk -> {
-                mutations.addAll(chunk);
-                return false;
-            });
-            editedChunk = mutations;
+            editedChunk = MutationChunk.decodeMutations(openClosedChunk(sequence));
         }
         return editedChunk;
     }
@@ -307,44 +260,59 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         long lastSequence = editedChunk.getLast().sequence();
         var chunk = MutationChunk.of(editedChunk);
         editedChunk = null;
-        bufferedChunks.replace(lastSequence, chunk);
+        bufferedChunks.replaceChunk(chunk);
         if (lastSequence < frozenNextSequence) {
             spilledChunks.putRecord(encodeSequence(lastSequence), chunk.toByteArray());
         }
     }
 
-    /** Passes the closed chunks, from the one that holds {@code fromSequence}, until {@code consumer} returns false. */
-    private void readClosedChunks(long fromSequence, Predicate<List<Mutation>> consumer) {
+    /** Returns all entries of the chunk that holds {@code sequence}, to which none will be added. */
+    private ByteReader openClosedChunk(long sequence) {
         long bufferedSequence = getFirstBufferedSequence();
-        if (fromSequence < bufferedSequence && !readSpilledChunks(fromSequence, bufferedSequence, consumer)) {
-            return;
+        if (sequence >= bufferedSequence) {
+            MutationChunk chunk = bufferedChunks.getClosedChunk(sequence);
+            return chunk.openEntries(chunk.getFirstSequence(), new ByteReader(NO_BYTES));
         }
-        for (MutationChunk chunk : bufferedChunks.tailMap(fromSequence).values()) {
-            if (!consumer.test(chunk.getMutations())) {
-                return;
-            }
+        try (var cursor = spilledChunks.openCursor(encodeSequence(sequence), encodeSequence(bufferedSequence))) {
+            return openSpilledChunk(cursor.readNext(), sequence);
         }
     }
 
-    /** Passes the chunks of [fromSequence, toSequence), and returns false as soon as {@code consumer} does. */
-    private boolean readSpilledChunks(long fromSequence, long toSequence, Predicate<List<Mutation>> consumer) {
+    /** Fills the empty {@code page} with the entries that are not in memory, and returns the rest of {@code maxBytes}. */
+    private long viewSpilledEntries(long fromSequence, long maxBytes, MutationViews page) {
+        long toSequence = getFirstBufferedSequence();
+        long remainingBytes = maxBytes;
         try (var cursor = spilledChunks.openCursor(encodeSequence(fromSequence), encodeSequence(toSequence))) {
-            for (long sequence = fromSequence; sequence < toSequence; ) {
-                var record = cursor.readNext();
-                List<Mutation> chunk = record == null ? List.of() : MutationChunk.decodeMutations(record.value());
-                if (chunk.isEmpty() || chunk.getFirst().sequence() > sequence) {
-                    throw new DamagedPartitionException(
-                            space.partition(),
-                            "mutation log entry is missing: partition=%d, sequence=%d"
-                                    .formatted(space.partition(), sequence));
-                }
-                if (!consumer.test(chunk)) {
-                    return false;
-                }
-                sequence = chunk.getLast().sequence() + 1;
+            while (remainingBytes > 0 && fromSequence + page.size() < toSequence) {
+                long sequence = fromSequence + page.size();
+                ByteReader entries = openSpilledChunk(cursor.readNext(), sequence);
+                remainingBytes = viewEntries(entries, sequence, remainingBytes, page);
             }
         }
-        return true;
+        return remainingBytes;
+    }
+
+    private ByteReader openSpilledChunk(@Nullable TableRecord chunk, long sequence) {
+        if (chunk == null || chunk.value().length == 0 || new ByteReader(chunk.value()).readVarLong() > sequence) {
+            throw new DamagedPartitionException(
+                    space.partition(),
+                    "mutation log entry is missing: partition=%d, sequence=%d".formatted(space.partition(), sequence));
+        }
+        return new ByteReader(chunk.value());
+    }
+
+    /** Adds the {@code entries} from {@code fromSequence} until they reach {@code maxBytes}, and returns the rest of that. */
+    private static long viewEntries(ByteReader entries, long fromSequence, long maxBytes, MutationViews page) {
+        long remainingBytes = maxBytes;
+        while (remainingBytes > 0 && entries.hasRemaining()) {
+            MutationView entry = page.addView().wrap(entries);
+            if (entry.getSequence() < fromSequence) {
+                page.truncateTo(page.size() - 1);
+            } else {
+                remainingBytes -= entry.getSizeBytes();
+            }
+        }
+        return remainingBytes;
     }
 
     private void deleteChunks(KeyValueStore.Batch batch, long fromSequence, long toSequence) {
@@ -359,36 +327,5 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
 
     private static byte[] encodeSequence(long sequence) {
         return ByteBuffer.allocate(Long.BYTES).putLong(sequence).array();
-    }
-
-    /** Collects consecutive entries up to a size. */
-    private static final class Page {
-        final List<Mutation> mutations = new ArrayList<>();
-        long nextSequence;
-        private long remainingBytes;
-
-        Page(long firstSequence, int maxBytes) {
-            nextSequence = firstSequence;
-            remainingBytes = Math.max(maxBytes, 1);
-        }
-
-        /** Adds the entries of {@code chunk} from {@link #nextSequence} on, and returns whether there is room for more. */
-        boolean addEntries(List<Mutation> chunk) {
-            long index = chunk.isEmpty() ? 0 : nextSequence - chunk.getFirst().sequence();
-            for (; hasRoom() && index < chunk.size(); index++) {
-                addEntry(chunk.get((int) index));
-            }
-            return hasRoom();
-        }
-
-        void addEntry(Mutation mutation) {
-            mutations.add(mutation);
-            remainingBytes -= mutation.getSizeBytes();
-            nextSequence++;
-        }
-
-        boolean hasRoom() {
-            return remainingBytes > 0;
-        }
     }
 }

@@ -4,9 +4,11 @@ import static io.twinsite.fuzz.Decoders.assertRefusedOrStable;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -25,10 +27,7 @@ class StreamFuzzTest {
         assertRefusedOrStable(input, frame -> {
             var reader = new ByteReader(frame);
             var header = FrameHeader.readFrom(reader);
-            return encodeFrame(
-                    header,
-                    PayloadDecoder.decodePayload(
-                            frame, reader.getPosition(), reader.getRemainingBytes(), Site.WEST, COMPRESSOR));
+            return encodeFrame(header, new DecodedPayload().decodeCopy(reader, Site.WEST, COMPRESSOR));
         });
     }
 
@@ -44,13 +43,16 @@ class StreamFuzzTest {
                         VersionVector.EMPTY.withVersion(version),
                         Content.ofRaw(0, new byte[bodyBytes]),
                         0))
-                .map(mutation ->
-                        encodeFrame(new FrameHeader(1, 1, 1, 0), List.of(new Message.Batch(0, List.of(mutation)))));
+                .map(mutation -> encodeFrame(
+                        new FrameHeader(1, 1, 1, 0),
+                        List.of(new Message.Batch(0, List.of(MutationView.of(mutation))))));
     }
 
     private static byte[] encodeFrame(FrameHeader header, List<Message> messages) {
         var encoder = new PayloadEncoder(Site.WEST);
         messages.forEach(encoder::addMessage);
-        return encoder.finishFrame(header, COMPRESSOR);
+        var frame = new ByteWriter();
+        encoder.finishFrame(header, COMPRESSOR, frame);
+        return frame.toByteArray();
     }
 }
