@@ -33,7 +33,6 @@ public final class Replicator implements AutoCloseable {
     /** Lets the streams outpace local writes however long the turns become under load. */
     private static final int SENDS_PER_LOCAL_WRITE = 2;
 
-    private final long frameIntervalNanos;
     private final long acknowledgementIntervalNanos;
     private final NodeClock clock;
     private final LinkTransport transport;
@@ -65,12 +64,12 @@ public final class Replicator implements AutoCloseable {
             RandomGenerator random,
             LinkTransport transport,
             IntUnaryOperator remoteLeaders) {
-        this.frameIntervalNanos = settings.frameInterval().toNanos();
         this.acknowledgementIntervalNanos = settings.acknowledgementInterval().toNanos();
         this.clock = clock;
         this.transport = transport;
         this.pacer = new InboundPacer(scheduler);
-        this.links = new LinkTable(localSite, random.nextInt(), clock);
+        this.links = new LinkTable(
+                localSite, random.nextInt(), settings.frameInterval().toNanos(), clock);
         this.sender = new Sender(localSite, partitionCount, settings, clock, random, links, remoteLeaders);
         this.receiver = new Receiver(localSite.getPeer(), partitionCount, compressor, pacer, clock);
         this.inboundQueue = scheduler.getQueue(WorkClass.INBOUND_STREAM);
@@ -187,8 +186,7 @@ public final class Replicator implements AutoCloseable {
         for (int step = 0; step < allLinks.size(); step++) {
             int index = (startIndex + step) % allLinks.size();
             Link link = allLinks.get(index);
-            if ((ignoreInterval || nowNanos - link.getLastSentNanos() >= frameIntervalNanos)
-                    && sendFrame(link, nowNanos)) {
+            if ((ignoreInterval || link.isDataDue(nowNanos)) && sendFrame(link, nowNanos)) {
                 // Links take turns at the bandwidth limit's tokens.
                 firstLinkIndex = index + 1;
             }
@@ -198,7 +196,7 @@ public final class Replicator implements AutoCloseable {
     /** Sends a frame if the link has anything to send, and returns whether it held data. */
     private boolean sendFrame(Link link, long nowNanos) {
         boolean hasData = sender.fillFrame(link, nowNanos);
-        if (link.hasFrameToSend()) {
+        if (link.hasFrameToSend(nowNanos)) {
             link.finishFrame(compressor, frame, nowNanos);
             if (hasData) {
                 sender.chargeFrame(frame.getSize());

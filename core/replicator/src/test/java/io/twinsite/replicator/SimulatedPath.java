@@ -16,6 +16,7 @@ final class SimulatedPath {
     double faultProbability;
 
     long sentBytes;
+    long sentFrameCount;
     long maxQueueNanos;
 
     private final PriorityQueue<Delivery> deliveries =
@@ -29,6 +30,7 @@ final class SimulatedPath {
 
     void sendFrame(int frameBytes, long nowNanos, Runnable action) {
         sentBytes += frameBytes;
+        sentFrameCount++;
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + frameBytes * 1_000_000_000L / bytesPerSecond;
         maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
         if (random.nextDouble() >= faultProbability) {

@@ -86,6 +86,11 @@ final class SimulatedSite implements NodeClock {
     }
 
     void commitAndTick() {
+        commitChanges();
+        replicators.forEach(Replicator::tick);
+    }
+
+    void commitChanges() {
         for (int partition = 0; partition < leaders.length; partition++) {
             if (stores.get(partition).commitChanges()) {
                 schedulers
@@ -95,7 +100,6 @@ final class SimulatedSite implements NodeClock {
                 replicators.get(leaders[partition] - 1).onMutationsCommitted(partition);
             }
         }
-        replicators.forEach(Replicator::tick);
     }
 
     void endTurn() {

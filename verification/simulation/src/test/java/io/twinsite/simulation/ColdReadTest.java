@@ -5,10 +5,10 @@ import static io.twinsite.model.Site.WEST;
 import static io.twinsite.simulation.ScenarioCluster.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.MutationView;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -144,7 +144,8 @@ class ColdReadTest {
                 Content.EMPTY,
                 0);
 
-        assertThat(stream.compareAndSwap(MutationView.of(loser), stream.readMetadata(key).cas(), Resolution.LOST))
+        assertThat(stream.compareAndSwap(
+                        MutationView.of(loser), stream.readMetadata(key).cas(), Resolution.LOST))
                 .isFalse();
 
         assertThat(scenario.getDocument(WEST, 0)).isInstanceOf(Response.Found.class);

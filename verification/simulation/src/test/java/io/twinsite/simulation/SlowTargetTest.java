@@ -2,9 +2,9 @@ package io.twinsite.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.MutationView;
 import io.twinsite.model.Content;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Site;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Condition;

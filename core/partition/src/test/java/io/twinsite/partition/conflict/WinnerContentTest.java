@@ -3,10 +3,10 @@ package io.twinsite.partition.conflict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.MutationView;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
 import io.twinsite.model.WinnerContent;
@@ -135,7 +135,9 @@ class WinnerContentTest {
         for (var mutation :
                 east.getContext().getStorage().getPartition(0).getMutationLog().readMutations(1, Integer.MAX_VALUE)) {
             if (!stream.compareAndSwap(
-                    MutationView.of(mutation), stream.readMetadata(mutation.key()).cas(), Resolution.LOST)) {
+                    MutationView.of(mutation),
+                    stream.readMetadata(mutation.key()).cas(),
+                    Resolution.LOST)) {
                 stream.deferMutation(mutation);
             }
         }

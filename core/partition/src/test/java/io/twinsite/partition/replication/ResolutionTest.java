@@ -2,10 +2,10 @@ package io.twinsite.partition.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.MutationView;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.ErrorCode;

@@ -27,6 +27,9 @@ public final class Link {
     /** Received bytes are confirmed by the next frame; from this many, that frame is sent even if it is empty. */
     private static final int CONFIRMATION_THRESHOLD_BYTES = 8 << 10;
 
+    /** A link that has sent no data for this many frame intervals is idle, and sends acknowledgements by themselves. */
+    private static final int IDLE_INTERVAL_COUNT = 3;
+
     /** What the owner must do with an arriving frame. */
     public enum Arrival {
         /** Deliver its messages. */
@@ -39,6 +42,7 @@ public final class Link {
 
     private final int remoteAddress;
     private final int bootId;
+    private final long frameIntervalNanos;
     private final NodeClock clock;
     private final PayloadEncoder payload;
     private final CongestionWindow window = new CongestionWindow();
@@ -47,7 +51,8 @@ public final class Link {
     private long epoch;
     private long sentFrameNumber;
     private long confirmedFrameNumber;
-    private long lastSentNanos;
+    private long nextDataNanos = Long.MIN_VALUE;
+    private long idleNanos = Long.MIN_VALUE;
     private long lastConfirmedNanos;
     private long nextHeartbeatNanos;
     private long roundTripNanos;
@@ -56,13 +61,15 @@ public final class Link {
     private long confirmedReceivedBytes;
     private int outboundStreamCount;
     private boolean payloadHasData;
+    private boolean isPayloadUrgent;
     private long appendedCount;
     private int appendedPerSecond;
     private int remoteMutationsPerSecond;
     private long lastPingNanos;
     private long lastRateSampleNanos;
 
-    public Link(Site localSite, int remoteAddress, int bootId, NodeClock clock) {
+    public Link(Site localSite, int remoteAddress, int bootId, long frameIntervalNanos, NodeClock clock) {
+        this.frameIntervalNanos = frameIntervalNanos;
         this.remoteAddress = remoteAddress;
         this.bootId = bootId;
         this.clock = clock;
@@ -85,9 +92,10 @@ public final class Link {
         outboundStreamCount--;
     }
 
-    /** Adds a control message, which flow control never delays, to the next frame. */
+    /** Adds a control message, which flow control never delays, to the next frame. Only an acknowledgement can wait. */
     public void addMessage(Message message) {
         payload.addMessage(message);
+        isPayloadUrgent |= !(message instanceof Message.Acknowledgement);
     }
 
     /** Adds a message that counts against the congestion window to the next frame. */
@@ -105,12 +113,18 @@ public final class Link {
         return Math.min(FRAME_BYTES, window.getAvailableBytes(nowNanos));
     }
 
-    public long getLastSentNanos() {
-        return lastSentNanos;
+    /** Returns whether the next frame may take data now. After a pause it may at once. */
+    public boolean isDataDue(long nowNanos) {
+        return isPayloadUrgent || nowNanos >= nextDataNanos;
     }
 
-    public boolean hasFrameToSend() {
-        return payload.getSizeBytes() > 0 || receivedBytes - confirmedReceivedBytes >= CONFIRMATION_THRESHOLD_BYTES;
+    /** Returns whether to send the frame. Acknowledgements and confirmations wait for a busy link's next data. */
+    public boolean hasFrameToSend(long nowNanos) {
+        return payloadHasData
+                || isPayloadUrgent
+                || (nowNanos >= idleNanos
+                        && (payload.getSizeBytes() > 0
+                                || receivedBytes - confirmedReceivedBytes >= CONFIRMATION_THRESHOLD_BYTES));
     }
 
     /** Replaces the content of {@code frame} with the next frame. */
@@ -119,11 +133,13 @@ public final class Link {
         payload.finishFrame(header, compressor, frame);
         if (payloadHasData) {
             window.recordSent(sentFrameNumber, frame.getSize(), nowNanos);
+            nextDataNanos = nowNanos + frameIntervalNanos;
+            idleNanos = nowNanos + IDLE_INTERVAL_COUNT * frameIntervalNanos;
         }
         payloadHasData = false;
+        isPayloadUrgent = false;
         confirmedReceivedBytes = receivedBytes;
         sentBytes += frame.getSize();
-        lastSentNanos = nowNanos;
     }
 
     public Arrival acceptFrame(FrameHeader header, int frameBytes) {

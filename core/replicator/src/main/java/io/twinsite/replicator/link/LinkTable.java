@@ -11,11 +11,13 @@ import java.util.Map;
 public final class LinkTable {
     private final Site localSite;
     private final int bootId;
+    private final long frameIntervalNanos;
     private final NodeClock clock;
     private final Map<Integer, Link> linksByAddress = new HashMap<>();
     private final List<Link> links = new ArrayList<>();
 
-    public LinkTable(Site localSite, int bootId, NodeClock clock) {
+    public LinkTable(Site localSite, int bootId, long frameIntervalNanos, NodeClock clock) {
+        this.frameIntervalNanos = frameIntervalNanos;
         this.localSite = localSite;
         this.bootId = bootId;
         this.clock = clock;
@@ -24,7 +26,7 @@ public final class LinkTable {
     public Link getLink(int remoteAddress) {
         Link link = linksByAddress.get(remoteAddress);
         if (link == null) {
-            link = new Link(localSite, remoteAddress, bootId, clock);
+            link = new Link(localSite, remoteAddress, bootId, frameIntervalNanos, clock);
             linksByAddress.put(remoteAddress, link);
             links.add(link);
         }
