@@ -11,6 +11,7 @@ public final class MutationView {
     private static final byte[] NO_BYTES = {};
 
     private final ContentView content = new ContentView();
+    private final MetadataLookup targetLookup = new MetadataLookup();
 
     // The kind and the site are primitives, because storing a reference in a long-lived object costs a write barrier.
     private long sequence;
@@ -43,6 +44,7 @@ public final class MutationView {
     public MutationView wrap(ByteReader reader) {
         key = null;
         mutation = null;
+        targetLookup.clear();
         sequence = reader.readVarLong();
         kindCode = Mutation.Kind.fromCode(reader.readByte()).getCode();
         keyLength = Key.requireValidLength(reader.readVarInt());
@@ -62,6 +64,7 @@ public final class MutationView {
             long newSequence, Mutation.Kind kind, Key newKey, Version version, VersionVector vector) {
         key = newKey;
         mutation = null;
+        targetLookup.clear();
         sequence = newSequence;
         kindCode = kind.getCode();
         keyBuffer = newKey.getBytes();
@@ -80,6 +83,7 @@ public final class MutationView {
     public void clear() {
         key = null;
         mutation = null;
+        targetLookup.clear();
         kindCode = 0;
         keyBuffer = NO_BYTES;
         content.clear();
@@ -131,6 +135,11 @@ public final class MutationView {
     /** Returns a view that changes with this one. */
     public ContentView getContent() {
         return content;
+    }
+
+    /** Returns a slot for the target store, which is empty in each new mutation. */
+    public MetadataLookup getTargetLookup() {
+        return targetLookup;
     }
 
     /** Returns the {@link Mutation#getSizeBytes} of the mutation. */

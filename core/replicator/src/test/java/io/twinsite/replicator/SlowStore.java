@@ -206,7 +206,8 @@ final class SlowStore implements ChangeSource, TargetStore {
     }
 
     @Override
-    public MetadataResult readMetadata(Key key) {
+    public MetadataResult readMetadata(MutationView write) {
+        Key key = write.getKey();
         if (isBlocked(key)) {
             return new MetadataResult.Locked();
         }

@@ -145,7 +145,9 @@ class ColdReadTest {
                 0);
 
         assertThat(stream.compareAndSwap(
-                        MutationView.of(loser), stream.readMetadata(key).cas(), Resolution.LOST))
+                        MutationView.of(loser),
+                        stream.readMetadata(MutationView.of(loser)).cas(),
+                        Resolution.LOST))
                 .isFalse();
 
         assertThat(scenario.getDocument(WEST, 0)).isInstanceOf(Response.Found.class);
@@ -161,8 +163,9 @@ class ColdReadTest {
                 .orElseThrow()
                 .partition()
                 .getInboundStream();
+        var write = new Mutation(1, Mutation.Kind.PUT, key, Version.NONE, VersionVector.EMPTY, Content.EMPTY, 0);
 
-        assertThat(stream.readMetadata(key).cas()).isEqualTo(Condition.LOCK_SENTINEL);
+        assertThat(stream.readMetadata(MutationView.of(write)).cas()).isEqualTo(Condition.LOCK_SENTINEL);
 
         assertThat(scenario.getDocument(WEST, 1)).isInstanceOf(Response.Found.class);
     }

@@ -122,6 +122,16 @@ public final class LeaderState {
         return overlay.findCachedMetadata(key);
     }
 
+    /** Returns the number of this leadership's next effect on a document. */
+    public long getNextEffectNumber() {
+        return overlay.getNextEffectNumber();
+    }
+
+    /** Returns true only if {@code key} has had no effect since {@link #getNextEffectNumber} returned {@code effectNumber}. */
+    public boolean isUnchangedSince(Key key, long effectNumber) {
+        return overlay.isUnchangedSince(key, effectNumber);
+    }
+
     public BodyDecoder getBodyDecoder() {
         return committed.getBodyDecoder();
     }

@@ -63,6 +63,14 @@ final class Overlay {
                 : storage.getDocuments().findCachedMetadata(key);
     }
 
+    long getNextEffectNumber() {
+        return documents.getNextNumber();
+    }
+
+    boolean isUnchangedSince(Key key, long effectNumber) {
+        return documents.isUnchangedSince(key, effectNumber);
+    }
+
     boolean hasPendingContent(Key key) {
         return documents.findContentEffect(key) != NOT_FOUND;
     }

@@ -92,6 +92,11 @@ final class PendingDocuments {
         return nextNumber;
     }
 
+    /** Returns true only if no effect on {@code key} has {@code number} or a higher one. */
+    boolean isUnchangedSince(Key key, long number) {
+        return number == nextNumber || (number >= firstNumber && findEffect(key) < number);
+    }
+
     void setOffset(long number, int offset) {
         ring.offsets[ring.getSlot(number)] = offset;
     }

@@ -176,7 +176,7 @@ public final class InboundStream {
 
     public boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
         var key = mutation.getKey();
-        var cached = findCachedMetadata(key);
+        var cached = findCachedMetadata(mutation);
         var resolution = cached == null
                 ? null
                 : Resolution.resolveWrite(
@@ -195,9 +195,9 @@ public final class InboundStream {
      * Returns metadata of which only the version, the vector and the CAS are valid. The CAS is 0 for an absent document,
      * and {@link Condition#LOCK_SENTINEL} for one that is locked, damaged or has a queue. In both cases the rest is empty.
      */
-    public DocumentMetadata readMetadata(Key key) {
+    public DocumentMetadata readMetadata(MutationView write) {
         state.getContext().countEvent(StoreCounter.METADATA_READS);
-        var current = locks.isBlocked(key) ? null : findMetadata(key, /* needsRead= */ false);
+        var current = locks.isBlocked(write.getKey()) ? null : findMetadata(write, /* needsRead= */ false);
         return current == null ? LOCKED : current;
     }
 
@@ -209,7 +209,7 @@ public final class InboundStream {
         if (isReplayed(mutation.getSequence())) {
             return true;
         }
-        var current = findMetadata(mutation.getKey(), needsRead(mutation, resolution));
+        var current = findMetadata(mutation, needsRead(mutation, resolution));
         if (current == null || current.cas() != expectedCas || locks.isBlocked(mutation.getKey())) {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
             return false;
@@ -268,9 +268,9 @@ public final class InboundStream {
     }
 
     /** Returns null for a document that is damaged or not in memory. */
-    private @Nullable DocumentMetadata findMetadata(Key key, boolean needsRead) {
-        var cached = needsRead ? null : findCachedMetadata(key);
-        return cached != null ? cached : findResidentMetadata(key);
+    private @Nullable DocumentMetadata findMetadata(MutationView write, boolean needsRead) {
+        var cached = needsRead ? null : findCachedMetadata(write);
+        return cached != null ? cached : findResidentMetadata(write.getKey());
     }
 
     // A mutation that would have won at its prefetch has had no load, and a local write may have overtaken it since.
@@ -285,8 +285,17 @@ public final class InboundStream {
         }
     }
 
-    private @Nullable DocumentMetadata findCachedMetadata(Key key) {
-        return merge.isMerging() ? null : documents.findCachedMetadata(key);
+    private @Nullable DocumentMetadata findCachedMetadata(MutationView mutation) {
+        if (merge.isMerging()) {
+            return null;
+        }
+        var lookup = mutation.getTargetLookup();
+        var metadata = lookup.findMetadata(this);
+        if (metadata == null || !state.isUnchangedSince(mutation.getKey(), lookup.getChangeNumber())) {
+            metadata = documents.findCachedMetadata(mutation.getKey());
+            lookup.setResult(this, metadata, state.getNextEffectNumber());
+        }
+        return metadata;
     }
 
     private static boolean needsRead(MutationView mutation, Resolution resolution) {

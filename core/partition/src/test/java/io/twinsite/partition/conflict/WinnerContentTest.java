@@ -136,7 +136,7 @@ class WinnerContentTest {
                 east.getContext().getStorage().getPartition(0).getMutationLog().readMutations(1, Integer.MAX_VALUE)) {
             if (!stream.compareAndSwap(
                     MutationView.of(mutation),
-                    stream.readMetadata(mutation.key()).cas(),
+                    stream.readMetadata(MutationView.of(mutation)).cas(),
                     Resolution.LOST)) {
                 stream.deferMutation(mutation);
             }

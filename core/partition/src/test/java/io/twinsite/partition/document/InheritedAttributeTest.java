@@ -16,6 +16,7 @@ import io.twinsite.partition.state.PartitionHeader;
 import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.partition.testing.TestStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -86,7 +87,7 @@ class InheritedAttributeTest {
 
     /** The stream's metadata read returns the CAS of an uncommitted write too. */
     private Reply submitEdit(AttributeEdit edit) {
-        long cas = east.getPartition().getInboundStream().readMetadata(KEY).cas();
+        long cas = TestStream.readCas(east, KEY);
         return east.submitRequest(new Request.Write(KEY, new Update.Edit(List.of(edit), null), Condition.ofCas(cas)));
     }
 }

@@ -13,6 +13,7 @@ import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
+import io.twinsite.partition.testing.TestStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +107,7 @@ class SmallWriteTest {
 
     /** Returns the CAS of an uncommitted write too. */
     private long readCas(Key key) {
-        return expectedSite.getPartition().getInboundStream().readMetadata(key).cas();
+        return TestStream.readCas(expectedSite, key);
     }
 
     private int appendValue(String text) {

@@ -39,8 +39,7 @@ class LockTest {
     @Test
     void reportsSentinelWhileLockedAndOriginalCasAfterwards() {
         assertThat(east.getDocument(KEY).getVisibleCas()).isEqualTo(Condition.LOCK_SENTINEL);
-        assertThat(east.getPartition().getInboundStream().readMetadata(KEY).cas())
-                .isEqualTo(Condition.LOCK_SENTINEL);
+        assertThat(TestStream.readCas(east, KEY)).isEqualTo(Condition.LOCK_SENTINEL);
         assertThat(east.executeRequest(new Request.Lock(KEY, 1000)).getErrorCode())
                 .isEqualTo(ErrorCode.LOCKED);
         assertThat(east.executeRequest(new Request.Unlock(KEY, token + 1)).getErrorCode())

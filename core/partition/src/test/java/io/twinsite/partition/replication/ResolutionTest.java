@@ -19,6 +19,8 @@ import io.twinsite.partition.testing.TestStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResolutionTest {
     private static final Key KEY = Key.of("pallet-7");
@@ -56,6 +58,32 @@ class ResolutionTest {
 
         assertThat(west.getBody(KEY)).isEqualTo("newer");
         assertThat(west.listConflicts()).hasSize(1);
+    }
+
+    @Test
+    void looksUpKeyOnceWhileOnlyOtherDocumentsChange() {
+        MutationView write = prefetchWriteToSharedDocument();
+        var inbound = west.getPartition().getInboundStream();
+        var prefetched = write.getTargetLookup().findMetadata(inbound);
+
+        west.submitRequest(Requests.createPut(Key.of("other"), "unrelated"));
+
+        assertThat(inbound.readMetadata(write)).isSameAs(prefetched);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsWriteThatFollowedPrefetch(boolean isCommitted) {
+        MutationView write = prefetchWriteToSharedDocument();
+
+        west.submitRequest(Requests.createPut(KEY, "newer"));
+        if (isCommitted) {
+            west.runUntilIdle();
+        }
+        var metadata = west.getPartition().getInboundStream().readMetadata(write);
+
+        west.runUntilIdle();
+        assertThat(metadata.version()).isEqualTo(west.getMetadata(KEY).version());
     }
 
     @Test
@@ -153,6 +181,18 @@ class ResolutionTest {
         TestStream.exchangeMutations(east, west);
         runBothSites(RETENTION.multipliedBy(2));
         TestStream.exchangeMutations(east, west);
+    }
+
+    private MutationView prefetchWriteToSharedDocument() {
+        east.putDocument(KEY, "first");
+        TestStream.exchangeMutations(east, west);
+        east.putDocument(KEY, "second");
+        var write = MutationView.of(
+                east.getPartition().getOutboundStream().readMutations(2, 1).getFirst());
+        var inbound = west.getPartition().getInboundStream();
+        assertThat(inbound.prefetchMetadata(write, () -> {})).isFalse();
+        assertThat(write.getTargetLookup().findMetadata(inbound)).isNotNull();
+        return write;
     }
 
     private void runBothSites(Duration duration) {

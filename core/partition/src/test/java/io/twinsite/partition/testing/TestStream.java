@@ -1,9 +1,13 @@
 package io.twinsite.partition.testing;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
+import io.twinsite.model.Version;
+import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.replication.InboundStream;
 
@@ -11,7 +15,7 @@ import io.twinsite.partition.replication.InboundStream;
 public final class TestStream {
     private final TestSite source;
     private final TestSite target;
-    private Mutation mutation;
+    private MutationView mutation;
     private InboundStream inbound;
     private DocumentMetadata metadata;
 
@@ -24,6 +28,15 @@ public final class TestStream {
     public static void exchangeMutations(TestSite first, TestSite second) {
         new TestStream(first, second).deliverAll();
         new TestStream(second, first).deliverAll();
+    }
+
+    /** Returns the CAS that the replicator would read for {@code key}. */
+    public static long readCas(TestSite site, Key key) {
+        var write = new Mutation(1, Mutation.Kind.PUT, key, Version.NONE, VersionVector.EMPTY, Content.EMPTY, 0);
+        return site.getPartition()
+                .getInboundStream()
+                .readMetadata(MutationView.of(write))
+                .cas();
     }
 
     public void deliverAll() {
@@ -44,8 +57,8 @@ public final class TestStream {
     public boolean readNext() {
         inbound = target.getPartition().getInboundStream();
         var mutations = source.getPartition().getOutboundStream().readMutations(inbound.getAcceptedSequence() + 1, 1);
-        mutation = mutations.isEmpty() ? null : mutations.getFirst();
-        metadata = mutation == null ? null : inbound.readMetadata(mutation.key());
+        mutation = mutations.isEmpty() ? null : MutationView.of(mutations.getFirst());
+        metadata = mutation == null ? null : inbound.readMetadata(mutation);
         return mutation != null;
     }
 
@@ -56,17 +69,18 @@ public final class TestStream {
         if (decided == null || inbound != target.getPartition().getInboundStream()) {
             return false;
         }
-        if (decided.kind() != Mutation.Kind.PUT && decided.kind() != Mutation.Kind.DELETE) {
-            inbound.applyMutation(decided);
+        if (decided.getKind() != Mutation.Kind.PUT && decided.getKind() != Mutation.Kind.DELETE) {
+            inbound.applyMutation(decided.toMutation());
             return true;
         }
         if (metadata.cas() == Condition.LOCK_SENTINEL) {
-            inbound.deferMutation(decided);
+            inbound.deferMutation(decided.toMutation());
             return true;
         }
         return inbound.compareAndSwap(
-                MutationView.of(decided),
+                decided,
                 metadata.cas(),
-                Resolution.resolveWrite(decided.version(), decided.vector(), metadata.version(), metadata.vector()));
+                Resolution.resolveWrite(
+                        decided.getVersion(), decided.getVector(), metadata.version(), metadata.vector()));
     }
 }

@@ -1,6 +1,5 @@
 package io.twinsite.replicator.api;
 
-import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
@@ -68,8 +67,8 @@ public interface TargetStore {
         return false;
     }
 
-    /** The result is valid until the next call. */
-    MetadataResult readMetadata(Key key);
+    /** Reads the document that {@code write} would replace. The result is valid until the next call. */
+    MetadataResult readMetadata(MutationView write);
 
     /** Records {@code resolution}, or returns false if the CAS changed or the document is locked or has a queue. */
     boolean compareAndSwap(MutationView mutation, long expectedCas, Resolution resolution);

@@ -56,7 +56,7 @@ final class ConflictResolver {
 
     private boolean tryResolveWrite(TargetStore target, MutationView write) {
         metadataReadCount++;
-        return switch (target.readMetadata(write.getKey())) {
+        return switch (target.readMetadata(write)) {
             case MetadataResult.Found found ->
                 swapDecision(target, write, found.version(), found.vector(), found.cas());
             case MetadataResult.NotFound() ->

@@ -1,7 +1,6 @@
 package io.twinsite.shard.replication;
 
 import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
@@ -131,8 +130,8 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public MetadataResult readMetadata(Key key) {
-        DocumentMetadata metadata = stream.readMetadata(key);
+    public MetadataResult readMetadata(MutationView write) {
+        DocumentMetadata metadata = stream.readMetadata(write);
         if (metadata.cas() == Condition.LOCK_SENTINEL) {
             return LOCKED;
         }
