@@ -50,6 +50,43 @@ class FramePacingTest {
         sites.drainAndVerify();
     }
 
+    @Test
+    void requestsNoPromptCommitWhileStreamKeepsUp() {
+        writeSteadily(Duration.ofSeconds(2));
+        long initialCount = countPromptCommits();
+
+        writeSteadily(Duration.ofSeconds(2));
+
+        assertThat(countPromptCommits()).isEqualTo(initialCount);
+        sites.drainAndVerify();
+    }
+
+    @Test
+    void requestsPromptCommitsDuringCatchUp() {
+        sites.east.outgoingPath.stalled = true;
+        writeSteadily(Duration.ofSeconds(1));
+        sites.advanceTime(Duration.ofSeconds(2));
+
+        sites.east.outgoingPath.stalled = false;
+        sites.drainAndVerify();
+
+        assertThat(countPromptCommits()).isGreaterThan(10);
+    }
+
+    /** Writes 10,000 documents per second at east, so that most batches exceed 8 KiB. */
+    private void writeSteadily(Duration duration) {
+        for (long turn = duration.dividedBy(TURN); turn > 0; turn--) {
+            sites.writeRandomKeys(sites.east, 20, 1_000_000_000, 1000);
+            sites.advanceTime(TURN);
+        }
+    }
+
+    private long countPromptCommits() {
+        return sites.west.stores.stream()
+                .mapToLong(store -> store.promptCommitCount)
+                .sum();
+    }
+
     private void writeAndCommit(SimulatedSite site) {
         sites.writeRandomKeys(site, 1, 1_000_000_000, 260);
         site.commitChanges();

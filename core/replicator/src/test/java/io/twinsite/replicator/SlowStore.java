@@ -46,6 +46,7 @@ final class SlowStore implements ChangeSource, TargetStore {
     int maxMutationsPerCommit = Integer.MAX_VALUE;
     long peakUncommittedCount;
     long extraBytesPerVerdict;
+    long promptCommitCount;
     long readCount;
     long readCallCount;
     long readBytes;
@@ -259,6 +260,12 @@ final class SlowStore implements ChangeSource, TargetStore {
 
     @Override
     public void runAfterCommit(Runnable action) {
+        promptCommitCount++;
+        runAfterDeferrableCommit(action);
+    }
+
+    @Override
+    public void runAfterDeferrableCommit(Runnable action) {
         commitActions.add(action);
     }
 

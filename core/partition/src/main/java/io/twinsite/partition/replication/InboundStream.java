@@ -16,6 +16,7 @@ import io.twinsite.partition.backlog.MissingBodies;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.lock.LockManager;
+import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.FirstHandshake;
 import io.twinsite.partition.recovery.HandshakeReader;
@@ -133,6 +134,11 @@ public final class InboundStream {
     /** Returns the memory of the shard's uncommitted entries. */
     public long getPendingBytes() {
         return state.getContext().getResourceLimits().getPendingBytes();
+    }
+
+    /** Runs {@code action} when the changes so far have committed or were abandoned, without making their entry urgent. */
+    public void runAfterDeferrableCommit(Runnable action) {
+        state.addDeferrableCommitListener(CommitListener.ofEitherOutcome(action));
     }
 
     public boolean isStorageNearOverload() {

@@ -95,8 +95,11 @@ public interface TargetStore {
     /** Reports by how much a message has raised {@link #getPendingBytes}. */
     default void recordCost(long costBytes) {}
 
-    /** Runs {@code action} when the changes so far have committed or were abandoned, which may be at once. */
+    /** Commits the changes so far promptly. Runs {@code action} when they have committed or were abandoned, which may be at once. */
     void runAfterCommit(Runnable action);
+
+    /** Like {@link #runAfterCommit}, but a busy store may delay the commit to combine it with others. */
+    void runAfterDeferrableCommit(Runnable action);
 
     long getCommittedCheckpoint();
 

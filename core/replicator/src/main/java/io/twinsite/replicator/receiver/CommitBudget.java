@@ -57,7 +57,7 @@ final class CommitBudget {
             long chargedBytes = session.unchargedBytes;
             session.unchargedBytes = 0;
             usedBytes += chargedBytes;
-            session.target.runAfterCommit(() -> usedBytes -= chargedBytes);
+            session.target.runAfterDeferrableCommit(() -> usedBytes -= chargedBytes);
         }
     }
 }

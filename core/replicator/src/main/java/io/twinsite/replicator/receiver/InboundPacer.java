@@ -85,6 +85,10 @@ public final class InboundPacer {
             long lastSequence = batch.mutations().getLast().getSequence();
             pendingBatches.add(new PendingBatch(session, lastSequence, sizeBytes, nowNanos, guaranteedCount > 0));
             addUncommittedBytes(pendingBatches.getLast(), sizeBytes);
+            if (guaranteedCount <= 0) {
+                // The window would take a deferred commit for a slow one, and would be idle meanwhile.
+                session.target.runAfterCommit(() -> {});
+            }
         }
         consumeGuarantee(batch.mutations().size());
     }

@@ -175,6 +175,11 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
+    public void runAfterDeferrableCommit(Runnable action) {
+        stream.runAfterDeferrableCommit(action);
+    }
+
+    @Override
     public long getCommittedCheckpoint() {
         return stream.getCommittedCheckpoint();
     }
