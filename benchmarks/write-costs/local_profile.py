@@ -216,7 +216,7 @@ def run_profile(options: Namespace) -> bool:
         preload_documents(options, directory)
         for step_index in range(len(options.steps)):
             results.append(run_step(options, directory, step_index))
-            print(format_result(results[-1]), file=sys.stderr)
+            print(*results[-1]["bench"]["check"]["violations"], format_result(results[-1]), sep="\n", file=sys.stderr)
     print("Costs are per acknowledged write, over all nodes:", *map(format_result, results), sep="\n")
     return not any(result["bench"]["check"]["violation_counts"] for result in results)
 
