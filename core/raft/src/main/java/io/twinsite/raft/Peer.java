@@ -193,6 +193,7 @@ final class Peer {
         updateReachability();
         isNewProcess &= !hasSettled();
         catchUpSweep.startTick(nowMillis);
+        catchUpWindow.growCapacity();
         if (hasLostFrame && nowMillis >= nextLossEventMillis) {
             hasLostFrame = false;
             nextLossEventMillis = nowMillis + shard.settings.getRetryIntervalMillis();
@@ -259,6 +260,7 @@ final class Peer {
         if (isReachable && (!wasReachable || wasEligible != isLeadershipEligible)) {
             listener.onPeerEvent(this, Event.REACHABLE);
         } else if (wasReachable && !isReachable) {
+            catchUpWindow.shrinkIfMostlyUsed();
             listener.onPeerEvent(this, Event.UNREACHABLE);
         }
     }
