@@ -26,7 +26,7 @@ KB per write over all nodes, from async-profiler's allocation samples: 2 x 3 nod
 | Sum of the samples | 19.6 | 12.9 | 10.9 |
 | The JVM's counter | | 14.5 | 11.4 |
 
-Step 1 was not profiled alone. `WriteAllocationTest` bounds the part of the shards' threads in the simulator, without the KV port and the feed's readers.
+Step 1 was not profiled alone. `WriteAllocationTest` bounds the part of the shards' threads in the simulator, without the KV port and the feed's readers. There it is 4.2 to 4.9 KB, and 5.7 to 6.0 without step 3.
 
 ## CPU
 

@@ -230,6 +230,7 @@ public final class NodeProcess {
         var transport = new ShardTransport() {
             @Override
             public void sendFrame(NodeId target, int targetIndex, FrameKind kind, byte[] buffer, int length) {
+                cluster.getAllocationMeter().pauseCounting();
                 cluster.sendFrame(
                         node,
                         new ShardId(shardIndex, shardCount),
@@ -237,6 +238,7 @@ public final class NodeProcess {
                         targetIndex,
                         kind,
                         Arrays.copyOf(buffer, length));
+                cluster.getAllocationMeter().resumeCounting();
             }
         };
         var environment = new ShardEnvironment(
@@ -273,9 +275,11 @@ public final class NodeProcess {
     }
 
     private void runObserved(Shard shard, Consumer<Shard> action) {
+        cluster.getAllocationMeter().resumeCounting();
         try {
             action.accept(shard);
         } finally {
+            cluster.getAllocationMeter().pauseCounting();
             cluster.observeShard(node, this, shard);
         }
     }

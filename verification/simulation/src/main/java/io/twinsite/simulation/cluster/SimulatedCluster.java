@@ -33,6 +33,7 @@ public final class SimulatedCluster {
     private static final Duration REDIAL_INTERVAL = Duration.ofMillis(500);
 
     private final Scheduler scheduler;
+    private final AllocationMeter allocationMeter = new AllocationMeter();
     private final ClusterSettings settings;
     private final SimulatedNetwork network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -176,6 +177,10 @@ public final class SimulatedCluster {
         this.cpuSlowdownFactor = cpuSlowdownFactor;
     }
 
+    public AllocationMeter getAllocationMeter() {
+        return allocationMeter;
+    }
+
     int getCpuSlowdownFactor() {
         return cpuSlowdownFactor;
     }
@@ -271,8 +276,10 @@ public final class SimulatedCluster {
     }
 
     // As in the server, the buffer is longer than the frame, and is overwritten afterwards.
-    private static void deliverFrame(Shard shard, NodeId sender, ShardId senderShard, FrameKind kind, byte[] frame) {
+    private void deliverFrame(Shard shard, NodeId sender, ShardId senderShard, FrameKind kind, byte[] frame) {
+        allocationMeter.pauseCounting();
         byte[] buffer = Arrays.copyOf(frame, frame.length + 1);
+        allocationMeter.resumeCounting();
         shard.receiveFrame(sender, senderShard, kind, buffer, frame.length);
         Arrays.fill(buffer, (byte) -1);
     }
