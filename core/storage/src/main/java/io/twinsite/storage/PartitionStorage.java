@@ -2,9 +2,9 @@ package io.twinsite.storage;
 
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,15 +50,16 @@ public interface PartitionStorage {
 
     /** Captures the whole partition as of the applied index. Call it between log entries. */
     default SnapshotExport openExport() {
-        return openExport(Set.of(), List.of());
+        return openExport(Set.of(), () -> null);
     }
 
     /**
      * Like {@link #openExport()}, but a damaged document of {@code lostKeys} arrives damaged instead of ending the export.
      *
-     * @param attachments state that the engine does not store, for the importing replica's {@link #setAttachmentListener}
+     * @param attachments state that the engine does not store, for the importing replica's {@link #setAttachmentListener}.
+     *     It ends with null, and may throw {@link NotResidentException}
      */
-    SnapshotExport openExport(Set<Key> lostKeys, List<byte[]> attachments);
+    SnapshotExport openExport(Set<Key> lostKeys, Supplier<byte @Nullable []> attachments);
 
     /** Registers the receiver of an import's attachments, which arrive in order. */
     void setAttachmentListener(Consumer<byte[]> listener);

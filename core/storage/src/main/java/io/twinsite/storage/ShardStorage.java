@@ -34,8 +34,12 @@ public interface ShardStorage {
      */
     <T> T readResident(Supplier<T> read);
 
-    /** Restores the empty {@code ring} from its file, and saves it with every flush. Call it before any write. */
-    void attachRing(String fileExtension, RingContent ring);
+    /**
+     * Returns the recent changes of {@code partition}: always the same object, and empty until it is restored.
+     *
+     * @param maxBytes the size beyond which it drops its oldest changes
+     */
+    ChangeLog openChangeLog(int partition, int maxBytes);
 
     /** Makes everything written so far durable soon, without waiting for the flush interval. */
     void requestFlush();

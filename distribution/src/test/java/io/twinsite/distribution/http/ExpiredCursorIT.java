@@ -78,7 +78,7 @@ class ExpiredCursorIT {
                 .extracting(ChangeJson::kind)
                 .containsExactly(ChangeJson.Kind.DELETE);
 
-        // A restart refills the ring from the last flush, which runs in the background.
+        // A restart refills the feed from the last flush, which runs in the background.
         Conditions.waitUntilAsserted(() -> {
             fillLogAndRestartEast();
             assertExpired(client, resumption, key);
@@ -131,7 +131,7 @@ class ExpiredCursorIT {
             CLUSTER.getClient("east")
                     .fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "filler").setBody(body));
         }
-        Stream.of(EAST_NODES).forEach(CLUSTER::killAndDeleteChangeRing);
+        Stream.of(EAST_NODES).forEach(CLUSTER::killAndDeleteRecentChanges);
         CLUSTER.startNodes(EAST_NODES);
         CLUSTER.waitUntilHealthy();
     }

@@ -46,7 +46,7 @@ class LostDocumentIT {
         CLUSTER.assertSitesIdentical();
         var segments = new SegmentFiles(CLUSTER);
         segments.waitForFlush("east", ALL_NODES);
-        ALL_NODES.forEach(CLUSTER::killAndDeleteChangeRing);
+        ALL_NODES.forEach(CLUSTER::killAndDeleteRecentChanges);
         EAST_NODES.forEach(node -> segments.flipBit(node, DAMAGED_KEY));
         for (String key : keys) {
             (key.equals("repaired") ? EAST_NODES : ALL_NODES).forEach(node -> segments.flipBit(node, getBody(key)));

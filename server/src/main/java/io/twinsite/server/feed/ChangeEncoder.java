@@ -2,135 +2,202 @@ package io.twinsite.server.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
-import com.fasterxml.jackson.core.io.SerializedString;
+import io.netty.buffer.ByteBuf;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
+import io.twinsite.model.Site;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.api.ChangeRun;
+import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.storage.changes.ChangeView;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a change in the format of {@link io.twinsite.protocol.http.ChangeJson}, without objects or strings. */
+/**
+ * Turns stored changes into lines in the format of {@link io.twinsite.protocol.http.ChangeJson}. It allocates only for
+ * keys that are not plain ASCII, and for the cursors around a scan.
+ */
 final class ChangeEncoder {
-    private static final SerializableString PARTITION = new SerializedString("partition");
-    private static final SerializableString CURSOR = new SerializedString("cursor");
-    private static final SerializableString KEY = new SerializedString("key");
-    private static final SerializableString KEY_BASE64 = new SerializedString("key_base64");
-    private static final SerializableString KIND = new SerializedString("kind");
-    private static final SerializableString VERSION = new SerializedString("version");
-    private static final SerializableString TIMESTAMP = new SerializedString("timestamp");
-    private static final SerializableString SITE = new SerializedString("site");
-    private static final SerializableString CAS = new SerializedString("cas");
-    private static final SerializableString COALESCED = new SerializedString("coalesced");
+    private static final byte[] PARTITION = encodeText("{\"partition\":");
+    private static final byte[] CURSOR = encodeText(",\"cursor\":\"");
+    private static final byte[] KEY = encodeText("\",\"key\":");
+    private static final byte[] PUT = encodeKind("put");
+    private static final byte[] DELETE = encodeKind("delete");
+    private static final byte[] IMPORT = encodeKind("import");
+    private static final byte[] EAST = encodeSite(Site.EAST);
+    private static final byte[] WEST = encodeSite(Site.WEST);
+    private static final byte[] COALESCED = encodeText("\",\"coalesced\":true}\n");
+    private static final byte[] NOT_COALESCED = encodeText("\",\"coalesced\":false}\n");
+    private static final int MAX_DIGIT_COUNT = 20;
 
-    /** Exceeds the longest cursor. */
-    private static final int MAX_TEXT_LENGTH = 128;
+    /** A key's byte takes up to six when it is escaped, and less than two in base64. */
+    private static final int MAX_LINE_BYTES = 8 * Limits.MAX_KEY_BYTES + 512;
 
-    private final StringBuilder text = new StringBuilder(MAX_TEXT_LENGTH);
-    private final char[] characters = new char[MAX_TEXT_LENGTH];
+    private final Set<Change.Kind> kinds;
+    private final ChangeView view = new ChangeView();
+    private final StringBuilder cursorSuffix = new StringBuilder();
+    private final byte[] digits = new byte[MAX_DIGIT_COUNT];
+    private final byte[] line = new byte[MAX_LINE_BYTES];
+    private int lineBytes;
 
-    /** {@code cursor} replaces that of {@code change}. */
-    void writeChange(JsonGenerator generator, int partition, ChangeCursor cursor, Change change) {
-        try {
-            writeObject(generator, partition, cursor, change);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
-    /** Writes the line that names a document whose metadata is lost. */
-    void writeLoss(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key) {
-        writeLineWithoutVersion(generator, partition, cursor, key, "lost");
+    ChangeEncoder(Set<Change.Kind> kinds) {
+        this.kinds = kinds;
     }
 
     /** Writes the line with the cursor of a partition that starts at its end. */
-    void writeStart(JsonGenerator generator, int partition, ChangeCursor cursor) {
-        writeLineWithoutVersion(generator, partition, cursor, null, "start");
+    void writeStart(ByteBuf output, int partition, ChangeCursor cursor) {
+        writeLineWithoutVersion(output, partition, cursor, null, "start");
+    }
+
+    /** The last line carries the page's cursor, so a client that read the whole page sees none of it again. */
+    void writePage(ByteBuf output, int partition, ChangeCursor previousCursor, ChangePage page) {
+        for (var lost : page.lostRecords()) {
+            boolean isLastLine = page.runs().isEmpty() && page.lostRecords().size() == 1;
+            ChangeCursor cursor = isLastLine ? page.nextCursor() : previousCursor;
+            writeLineWithoutVersion(output, partition, cursor, lost.key(), "lost");
+        }
+        int remainingCount = countLines(page);
+        for (ChangeRun run : page.runs()) {
+            view.wrap(run.records());
+            setCursorSuffix(run.start());
+            for (int index = 0; remainingCount > 0 && view.readNext(); index++) {
+                Change.Kind kind = run.getKind(index, view);
+                if (!kinds.contains(kind)) {
+                    continue;
+                }
+                if (--remainingCount == 0) {
+                    startLine(partition, page.nextCursor());
+                } else if (run.start().scanEndSequence() == 0) {
+                    startLine(partition, run.getSequence(index));
+                } else {
+                    startLine(partition, run.getCursor(index));
+                }
+                appendChange(kind, run.isCoalesced(index, view));
+                output.writeBytes(line, 0, lineBytes);
+            }
+        }
+    }
+
+    private int countLines(ChangePage page) {
+        int lineCount = 0;
+        for (ChangeRun run : page.runs()) {
+            view.wrap(run.records());
+            for (int index = 0; view.readNext(); index++) {
+                lineCount += kinds.contains(run.getKind(index, view)) ? 1 : 0;
+            }
+        }
+        return lineCount;
     }
 
     private void writeLineWithoutVersion(
-            JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key, String kind) {
-        try {
-            startObject(generator, partition, cursor, key);
-            generator.writeFieldName(KIND);
-            generator.writeString(kind);
-            generator.writeEndObject();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
-    private void startObject(JsonGenerator generator, int partition, ChangeCursor cursor, @Nullable Key key)
-            throws IOException {
-        generator.writeStartObject();
-        generator.writeFieldName(PARTITION);
-        generator.writeNumber(partition);
-        generator.writeFieldName(CURSOR);
-        FeedRequest.appendCursor(text, partition, cursor);
-        flushText(generator);
-        generator.writeFieldName(KEY);
+            ByteBuf output, int partition, ChangeCursor cursor, @Nullable Key key, String kind) {
+        startLine(partition, cursor);
         if (key == null) {
-            generator.writeNull();
+            appendBytes(encodeText("null"));
         } else {
-            writeKey(generator, key);
+            appendKey(key.getBytes(), key.getBytes().length);
         }
+        appendBytes(encodeText(",\"kind\":\"" + kind + "\"}\n"));
+        output.writeBytes(line, 0, lineBytes);
     }
 
-    private void writeObject(JsonGenerator generator, int partition, ChangeCursor cursor, Change change)
-            throws IOException {
-        startObject(generator, partition, cursor, change.key());
-        generator.writeFieldName(KIND);
-        generator.writeString(getKindName(change.kind()));
-        generator.writeFieldName(VERSION);
-        generator.writeStartObject();
-        writeDecimalField(generator, TIMESTAMP, change.version().timestamp());
-        generator.writeFieldName(SITE);
-        generator.writeString(change.version().site().getName());
-        generator.writeEndObject();
-        writeDecimalField(generator, CAS, change.cas());
-        generator.writeFieldName(COALESCED);
-        generator.writeBoolean(change.coalesced());
-        generator.writeEndObject();
+    private void setCursorSuffix(ChangeCursor cursor) {
+        cursorSuffix.setLength(0);
+        cursor.appendSuffixTo(cursorSuffix);
     }
 
-    private void writeDecimalField(JsonGenerator generator, SerializableString name, long value) throws IOException {
-        generator.writeFieldName(name);
-        text.append(value);
-        flushText(generator);
+    private void startLine(int partition, ChangeCursor cursor) {
+        setCursorSuffix(cursor);
+        startLine(partition, cursor.sequence());
     }
 
-    private void flushText(JsonGenerator generator) throws IOException {
-        int length = text.length();
-        text.getChars(0, length, characters, 0);
-        text.setLength(0);
-        generator.writeString(characters, 0, length);
+    private void startLine(int partition, long sequence) {
+        lineBytes = 0;
+        appendBytes(PARTITION);
+        appendNumber(partition);
+        appendBytes(CURSOR);
+        appendNumber(partition);
+        line[lineBytes++] = '.';
+        appendNumber(sequence);
+        for (int index = 0; index < cursorSuffix.length(); index++) {
+            line[lineBytes++] = (byte) cursorSuffix.charAt(index);
+        }
+        appendBytes(KEY);
     }
 
-    // A key may be invalid UTF-8, which only decoding replaces.
-    private static void writeKey(JsonGenerator generator, Key key) throws IOException {
-        byte[] bytes = key.getBytes();
-        for (byte value : bytes) {
-            if (value < 0) {
-                String keyText = key.toString();
-                generator.writeString(keyText);
-                if (!Arrays.equals(keyText.getBytes(UTF_8), bytes)) {
-                    generator.writeFieldName(KEY_BASE64);
-                    generator.writeBinary(bytes);
-                }
+    private void appendChange(Change.Kind kind, boolean isCoalesced) {
+        appendKey(view.readKeyBytes(), view.getKeyLength());
+        appendBytes(
+                switch (kind) {
+                    case PUT -> PUT;
+                    case DELETE -> DELETE;
+                    case IMPORT -> IMPORT;
+                });
+        int digitCount = appendNumber(view.getTimestamp());
+        appendBytes(view.getSite() == Site.EAST ? EAST : WEST);
+        if (view.getCas() == view.getTimestamp()) {
+            appendBytes(digits, MAX_DIGIT_COUNT - digitCount, digitCount);
+        } else {
+            appendNumber(view.getCas());
+        }
+        appendBytes(isCoalesced ? COALESCED : NOT_COALESCED);
+    }
+
+    private void appendKey(byte[] key, int length) {
+        for (int index = 0; index < length; index++) {
+            if (key[index] < ' ' || key[index] == '"' || key[index] == '\\') {
+                appendEscapedKey(Arrays.copyOf(key, length));
                 return;
             }
         }
-        generator.writeUTF8String(bytes, 0, bytes.length);
+        line[lineBytes++] = '"';
+        appendBytes(key, 0, length);
+        line[lineBytes++] = '"';
     }
 
-    private static String getKindName(Change.Kind kind) {
-        return switch (kind) {
-            case PUT -> "put";
-            case DELETE -> "delete";
-            case IMPORT -> "import";
-        };
+    // A key may be invalid UTF-8, which only decoding replaces.
+    private void appendEscapedKey(byte[] key) {
+        String text = new String(key, UTF_8);
+        appendBytes(ApiJson.toBytes(text));
+        if (!Arrays.equals(encodeText(text), key)) {
+            appendBytes(encodeText(",\"key_base64\":\"" + Base64.getEncoder().encodeToString(key) + '"'));
+        }
+    }
+
+    /** Appends {@code value}, which is not negative, leaves it at the end of {@link #digits} and returns its length. */
+    private int appendNumber(long value) {
+        int offset = MAX_DIGIT_COUNT;
+        long remainder = value;
+        do {
+            digits[--offset] = (byte) ('0' + remainder % 10);
+            remainder /= 10;
+        } while (remainder != 0);
+        appendBytes(digits, offset, MAX_DIGIT_COUNT - offset);
+        return MAX_DIGIT_COUNT - offset;
+    }
+
+    private void appendBytes(byte[] bytes) {
+        appendBytes(bytes, 0, bytes.length);
+    }
+
+    private void appendBytes(byte[] bytes, int offset, int length) {
+        System.arraycopy(bytes, offset, line, lineBytes, length);
+        lineBytes += length;
+    }
+
+    private static byte[] encodeKind(String name) {
+        return encodeText(",\"kind\":\"" + name + "\",\"version\":{\"timestamp\":\"");
+    }
+
+    private static byte[] encodeSite(Site site) {
+        return encodeText("\",\"site\":\"" + site.getName() + "\"},\"cas\":\"");
+    }
+
+    private static byte[] encodeText(String text) {
+        return text.getBytes(UTF_8);
     }
 }

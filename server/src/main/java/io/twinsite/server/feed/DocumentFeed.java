@@ -22,9 +22,10 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     private final FeedReader reader;
     private final FeedRequest request;
-    private final ChangeEncoder encoder = new ChangeEncoder();
+    private final ChangeEncoder encoder;
 
     DocumentFeed(FeedReader reader, FeedRequest request) {
+        this.encoder = new ChangeEncoder(request.kinds());
         this.reader = reader;
         this.request = request;
     }
@@ -47,8 +48,8 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     @Override
     public long estimatePageBytes(ChangePage page) {
-        return page.changes().stream()
-                .mapToLong(change -> CHANGE_OVERHEAD_BYTES + (long) change.key().getBytes().length)
+        return page.runs().stream()
+                .mapToLong(run -> (long) run.count() * CHANGE_OVERHEAD_BYTES + run.records().length)
                 .sum();
     }
 
@@ -59,37 +60,14 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     @Override
     public void writeStart(LineStream stream, int partition, ChangeCursor cursor) {
-        encoder.writeStart(stream.getGenerator(), partition, cursor);
-        stream.endLine();
+        encoder.writeStart(stream.getChunk(), partition, cursor);
+        stream.flushIfFull();
     }
 
-    // The last line carries the page's cursor, so a client that read the whole page sees none of it again.
     @Override
     public void writePage(LineStream stream, int partition, ChangeCursor previousCursor, ChangePage page) {
-        page.lostRecords().forEach(lost -> {
-            // Only the page's last line may advance the cursor.
-            boolean isLastLine = page.changes().isEmpty() && page.lostRecords().size() == 1;
-            ChangeCursor cursor = isLastLine ? page.nextCursor() : previousCursor;
-            encoder.writeLoss(stream.getGenerator(), partition, cursor, lost.key());
-            stream.endLine();
-        });
-        List<Change> changes = page.changes();
-        int lastIndex = changes.size() - 1;
-        while (lastIndex >= 0 && !isRequested(changes.get(lastIndex))) {
-            lastIndex--;
-        }
-        for (int index = 0; index <= lastIndex; index++) {
-            Change change = changes.get(index);
-            if (isRequested(change)) {
-                ChangeCursor cursor = index == lastIndex ? page.nextCursor() : change.cursor();
-                encoder.writeChange(stream.getGenerator(), partition, cursor, change);
-                stream.endLine();
-            }
-        }
-    }
-
-    private boolean isRequested(Change change) {
-        return request.kinds().contains(change.kind());
+        encoder.writePage(stream.getChunk(), partition, previousCursor, page);
+        stream.flushIfFull();
     }
 
     // After the first poll the exception truncates the response, and the client's next request gets the problem.

@@ -7,6 +7,7 @@ import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.Parameters;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ record FeedRequest(
         resumeCursors.putAll(embeddedCursors);
         return new FeedRequest(
                 partitions.equals(LED_PARTITIONS) ? null : parsePartitions(partitions, partitionCount),
-                parameters.findValue("kinds", FeedRequest::parseKinds).orElse(Set.of(Change.Kind.values())),
+                parameters.findValue("kinds", FeedRequest::parseKinds).orElse(EnumSet.allOf(Change.Kind.class)),
                 resumeCursors,
                 embeddedCursors,
                 cursors.contains(NOW),
@@ -116,7 +117,7 @@ record FeedRequest(
                         throw ApiException.ofInvalidRequest(
                                 "kinds must list put, delete, import or start: kinds=" + text);
                 })
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(() -> EnumSet.noneOf(Change.Kind.class)));
     }
 
     private static int parsePartition(String digits, int partitionCount) {

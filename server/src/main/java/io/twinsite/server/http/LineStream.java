@@ -59,11 +59,6 @@ public final class LineStream {
         endLine();
     }
 
-    /** Returns the generator of the current line, to which the caller writes one value before {@link #endLine}. */
-    public JsonGenerator getGenerator() {
-        return generator;
-    }
-
     /** Writes a line terminator, which by itself makes an empty line. */
     public void endLine() {
         try {
@@ -71,7 +66,17 @@ public final class LineStream {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        if (chunk.writeByte('\n').readableBytes() >= CHUNK_BYTES) {
+        chunk.writeByte('\n');
+        flushIfFull();
+    }
+
+    /** Returns the buffer, to which the caller appends whole lines before {@link #flushIfFull}. */
+    public ByteBuf getChunk() {
+        return chunk;
+    }
+
+    public void flushIfFull() {
+        if (chunk.readableBytes() >= CHUNK_BYTES) {
             flush();
         }
     }

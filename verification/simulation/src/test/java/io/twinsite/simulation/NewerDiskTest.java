@@ -55,7 +55,7 @@ class NewerDiskTest {
 
     /**
      * The fork precedes all listed term skips, so the replica only suspects it, and keeps its state until a snapshot. With
-     * three later changes, both branches end with the same replicated write at the same offset of the change ring.
+     * three later changes, both branches end with the same replicated write at the same change sequence.
      */
     @ParameterizedTest
     @ValueSource(ints = {0, 3})

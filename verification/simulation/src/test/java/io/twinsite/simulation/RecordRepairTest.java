@@ -492,11 +492,11 @@ class RecordRepairTest {
     void scansPassLostDocumentAndNameIt(String target) throws IOException {
         IntStream.range(0, 40).forEach(index -> scenario.putDocument(EAST, index));
         scheduler.runFor(SETTLING_DURATION);
-        // Without its ring, the feed scans.
+        // Without its files, the feed scans.
         for (SimulatedNode node : eastNodes) {
-            var ringDisk = node.getDisks().engine().ringDisk();
-            for (String name : ringDisk.listFiles()) {
-                ringDisk.deleteFile(name);
+            var changeDisk = node.getDisks().engine().changeDisk();
+            for (String name : changeDisk.listFiles()) {
+                changeDisk.deleteFile(name);
             }
         }
         restartEast();

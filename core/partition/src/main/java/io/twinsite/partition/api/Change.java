@@ -11,10 +11,6 @@ import io.twinsite.model.Version;
  *     Such an event is never an {@code IMPORT}, because those changes may include a write
  */
 public record Change(ChangeCursor cursor, Key key, Kind kind, Version version, long cas, boolean coalesced) {
-    public Change withCursor(ChangeCursor newCursor) {
-        return new Change(newCursor, key, kind, version, cas, coalesced);
-    }
-
     public enum Kind {
         PUT,
         DELETE,

@@ -59,7 +59,11 @@ public record ChangeCursor(long sequence, long scanEndSequence, String scanPosit
 
     /** Appends the result of {@link #toString} to {@code text}, and returns {@code text}. */
     public StringBuilder appendTo(StringBuilder text) {
-        text.append(sequence);
+        return appendSuffixTo(text.append(sequence));
+    }
+
+    /** Like {@link #appendTo}, for the part after the sequence. */
+    public StringBuilder appendSuffixTo(StringBuilder text) {
         if (scanEndSequence != 0) {
             text.append('-').append(scanEndSequence);
         }

@@ -1,7 +1,6 @@
 package io.twinsite.partition.api;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * One page of a partition's change feed.
@@ -9,10 +8,10 @@ import java.util.Objects;
  * @param hasMore whether reading from {@code nextCursor} would make progress now; an empty page may have more
  * @param omitsDeletes whether the reader can no longer get every delete after its cursor, because a tombstone is purged
  * @param historyReplaced whether the cursor precedes a recovery, after which its sequence may denote another change
- * @param lostRecords the documents without metadata that a scan has passed; absent from the pages of earlier releases
+ * @param lostRecords the documents without metadata that a scan has passed
  */
 public record ChangePage(
-        List<Change> changes,
+        List<ChangeRun> runs,
         ChangeCursor nextCursor,
         boolean hasMore,
         boolean omitsDeletes,
@@ -20,11 +19,12 @@ public record ChangePage(
         List<LostRecord> lostRecords)
         implements FeedPage {
 
-    public ChangePage {
-        lostRecords = Objects.requireNonNullElse(lostRecords, List.of());
+    public ChangePage(List<ChangeRun> runs, ChangeCursor nextCursor, boolean hasMore) {
+        this(runs, nextCursor, hasMore, false, false, List.of());
     }
 
-    public ChangePage(List<Change> changes, ChangeCursor nextCursor, boolean hasMore) {
-        this(changes, nextCursor, hasMore, false, false, List.of());
+    /** Decodes the runs. */
+    public List<Change> changes() {
+        return runs.stream().flatMap(run -> run.decodeChanges().stream()).toList();
     }
 }

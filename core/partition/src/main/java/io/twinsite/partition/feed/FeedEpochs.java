@@ -2,6 +2,7 @@ package io.twinsite.partition.feed;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -30,6 +31,11 @@ public final class FeedEpochs {
     long getEpochId(long sequence) {
         var epoch = idsByStartSequence.lowerEntry(sequence);
         return epoch == null ? 0 : epoch.getValue();
+    }
+
+    /** Returns the last sequence of the epoch that issues {@code sequence}, which is unlimited for the latest. */
+    long getEpochEnd(long sequence) {
+        return Objects.requireNonNullElse(idsByStartSequence.ceilingKey(sequence), Long.MAX_VALUE);
     }
 
     /** Replaces the epochs. A {@code reader} without remaining bytes holds none. */

@@ -18,8 +18,11 @@ public record FeedId(long streamId, long historyId, FeedEpochs epochs) {
 
     /** Returns {@code cursor} with the ID that this history gives to its position. */
     public ChangeCursor stampCursor(ChangeCursor cursor) {
-        long epochId = epochs.getEpochId(Math.max(cursor.sequence(), cursor.scanEndSequence()));
-        return cursor.withStreamId(streamId ^ epochId ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0));
+        return cursor.withStreamId(getCursorId(Math.max(cursor.sequence(), cursor.scanEndSequence())));
+    }
+
+    long getCursorId(long sequence) {
+        return streamId ^ epochs.getEpochId(sequence) ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0);
     }
 
     /** Returns whether a later leader may have issued {@code cursor}, in an epoch that starts from {@code lastSequence} on. */

@@ -1,2 +1,2 @@
-/** Serves the change feed: from memory for recent changes, and from a document scan for older cursors. */
+/** Serves the change feed: from the stored blocks of recent changes, and from a document scan for older cursors. */
 package io.twinsite.partition.feed;

@@ -6,7 +6,6 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.DictionaryRegistry;
-import io.twinsite.partition.feed.ChangeRings;
 import io.twinsite.raft.flow.Budget;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
@@ -35,7 +34,6 @@ public final class ShardContext {
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
     private final FollowerPriority followerPriority;
     private final Budget salvageSlots = new Budget(1);
-    private final ChangeRings changeRings;
     private final RemoteClocks remoteClocks = new RemoteClocks();
     private long scanEndNanos = Long.MIN_VALUE;
     private final BacklogBudget backlogBudget;
@@ -71,7 +69,6 @@ public final class ShardContext {
         this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.followerPriority = new FollowerPriority(clock);
-        this.changeRings = ChangeRings.open(storage, settings.changeFeedBytes());
     }
 
     /** Expires locks and starts periodic work. Call it every few milliseconds. */
@@ -226,10 +223,6 @@ public final class ShardContext {
         long nowNanos = getMonotonicNanos();
         scanEndNanos = Math.max(scanEndNanos, nowNanos) + documentCount * SCAN_NANOS_PER_DOCUMENT;
         return scanEndNanos - nowNanos;
-    }
-
-    public ChangeRings getChangeRings() {
-        return changeRings;
     }
 
     public RemoteClocks getRemoteClocks() {

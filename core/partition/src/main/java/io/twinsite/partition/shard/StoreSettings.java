@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkewBound how far ahead of the wall clock a remote timestamp may move the hybrid clock
  * @param maxPendingBytes the memory for uncommitted entries and unanswered requests, beyond which requests are refused
  * @param maxDeferredReplies the number of clients' writes that may wait for a lock
- * @param changeFeedBytes the memory for recent changes
+ * @param changeFeedBytes the limit on one partition's retained changes
  * @param backlogBudgetBytes the size of the mutation logs of all the node's shards above which replaced bodies are discarded
  * @param entryFragmentBytes the size above which an entry is split into several Raft entries. By default a fragment stays below half of G1's smallest region, or it would occupy a whole one
  */
@@ -26,7 +26,7 @@ public record StoreSettings(
         long backlogBudgetBytes,
         int entryFragmentBytes) {
     public static final StoreSettings DEFAULTS = new StoreSettings(
-            Duration.ofDays(3), null, Duration.ofSeconds(5), 64 << 20, 500_000, 16 << 20, 4L << 30, 511 << 10);
+            Duration.ofDays(3), null, Duration.ofSeconds(5), 64 << 20, 500_000, 1 << 30, 4L << 30, 511 << 10);
 
     public StoreSettings withRetentions(Duration newTombstoneRetention, @Nullable Duration newConflictRetention) {
         return createCopy(copy -> {

@@ -52,7 +52,11 @@ public final class AppliedState {
         this.fragments = new AppliedFragments(context.getResourceLimits().getFragments());
         this.storage = context.getStorage().getPartition(partition);
         this.lostDocuments = new LostDocuments(storage.getDocuments());
-        this.changeFeed = new ChangeFeed(context.getChangeRings(), storage.getDocuments(), lostDocuments);
+        this.changeFeed = new ChangeFeed(
+                context.getStorage()
+                        .openChangeLog(partition, context.getSettings().changeFeedBytes()),
+                storage.getDocuments(),
+                lostDocuments);
         this.bodyDecoder =
                 new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
         this.clock = new ReplicaClock(context, header);
@@ -74,8 +78,9 @@ public final class AppliedState {
         long removedSequence = reader.hasRemaining() ? reader.readVarLong() : estimateRemovedSequence();
         changeEpochs.readFrom(reader);
         conflictEpochs.readFrom(reader);
-        changeFeed.resetSequences(header.getValue(HeaderField.CHANGE_SEQUENCE), removedSequence);
-        changeFeed.readRingReference(reader);
+        if (changeFeed.restoreChanges(header.getValue(HeaderField.CHANGE_SEQUENCE), removedSequence, reader)) {
+            storage.markApplied(storage.getAppliedIndex());
+        }
         clock.resetReading(Long.MAX_VALUE);
     }
 
@@ -175,14 +180,14 @@ public final class AppliedState {
     }
 
     // The stored header is the entry that would produce it from an empty partition, then the feed's removed sequence,
-    // epochs and ring reference.
+    // epochs and reference to its changes.
     private byte[] encodeHeader() {
         var writer = new ByteWriter();
         EntryCodec.writeHeader(new PartitionHeader(), header, writer);
         writer.writeVarLong(changeFeed.getRemovedSequence());
         changeEpochs.writeTo(writer);
         conflictEpochs.writeTo(writer);
-        changeFeed.writeRingReference(writer);
+        changeFeed.writeReference(writer);
         return writer.toByteArray();
     }
 

@@ -84,7 +84,7 @@ public final class Snapshots {
         return new StagedSnapshot.InstallListener() {
             @Override
             public void onStateReplaced() {
-                reloadImportedState();
+                state.reloadHeader();
             }
 
             @Override
@@ -106,7 +106,7 @@ public final class Snapshots {
             @Override
             public void finish(Listener listener) {
                 storageImport.finishImport();
-                reloadImportedState();
+                state.reloadHeader();
                 storage.requestFlush(() -> listener.onImportEnded(true));
             }
 
@@ -120,14 +120,6 @@ public final class Snapshots {
     public void clearState(Runnable onDurable) {
         clearStorage();
         storage.requestFlush(onDurable);
-    }
-
-    // The imported header refers to the exporter's change ring, so it must be encoded again before its flush.
-    private void reloadImportedState() {
-        state.reloadHeader();
-        if (storage.getAppliedIndex() > 0) {
-            storage.markApplied(storage.getAppliedIndex());
-        }
     }
 
     private void clearStorage() {

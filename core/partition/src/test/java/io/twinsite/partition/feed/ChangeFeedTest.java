@@ -3,22 +3,18 @@ package io.twinsite.partition.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinsite.model.Attributes;
-import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
-import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
-import io.twinsite.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,14 +75,14 @@ class ChangeFeedTest {
     @Test
     void retainsImportedChangesAndVersionsAcrossRestart() {
         var site = new TestSite(Site.EAST, TestSite.SETTINGS.withMemoryBudgets(64 << 20, 128 << 10));
-        var longKey = Key.of("k".repeat(200));
-        // The ring wraps around, and its retained part fills several blocks.
-        IntStream.range(0, 700).forEach(_ -> site.putDocument(longKey, "evicted"));
+        IntFunction<Key> longKeys = index -> Key.of(index + "k".repeat(200));
+        // The oldest changes are dropped, and the retained ones fill several blocks.
+        IntStream.range(0, 700).forEach(index -> site.putDocument(longKeys.apply(index), "evicted"));
         var cursor = site.getQueries().getEndCursor();
         var replacedVersion = site.putDocument(KEY, "replaced").version();
         site.executeRequest(Requests.createImport(KEY, null, Condition.EXISTS));
         site.deleteDocument(KEY);
-        IntStream.range(0, 400).forEach(_ -> site.putDocument(longKey, "retained"));
+        IntStream.range(0, 400).forEach(index -> site.putDocument(longKeys.apply(index), "retained"));
         var expectedChanges = site.getQueries().readChanges(cursor, 1000).changes();
 
         site.rebuildFollower();
@@ -101,31 +97,6 @@ class ChangeFeedTest {
         assertThat(site.getQueries().readChanges(ChangeCursor.START, 10).changes())
                 .isNotEmpty()
                 .allMatch(Change::coalesced);
-    }
-
-    @Test
-    void keepsNewerChangesOfOtherPartitionsDuringImport() {
-        var rings = createRings();
-        var other = createFeed(rings, 1000, 1);
-
-        importFeed(rings, createFeed(createRings(), 0, 200), 200);
-
-        assertThat(other.containsVersion(KEY, new Version(1001, Site.EAST)))
-                .as("newest change of another partition")
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedFailure(messagePattern = "newest change of an earlier snapshot")
-    void keepsNewerChangesOfEarlierSnapshotDuringImport() {
-        var rings = createRings();
-        var other = importFeed(rings, createFeed(createRings(), 1000, 1), 1);
-
-        importFeed(rings, createFeed(createRings(), 0, 200), 200);
-
-        assertThat(other.containsVersion(KEY, new Version(1001, Site.EAST)))
-                .as("newest change of an earlier snapshot")
-                .isTrue();
     }
 
     @Test
@@ -219,29 +190,5 @@ class ChangeFeedTest {
     @Test
     void rejectsMalformedCursor() {
         assertThatThrownBy(() -> ChangeCursor.parse("1-2-zz")).hasMessageContaining("cursor=1-2-zz");
-    }
-
-    private static ChangeRings createRings() {
-        return new ChangeRings(new ChangeRing(4 << 10), new ChangeRing(4 << 10));
-    }
-
-    /** Returns a feed whose change with sequence n has the timestamp {@code baseTimestamp + n}. */
-    private static ChangeFeed createFeed(ChangeRings rings, long baseTimestamp, int changeCount) {
-        var feed = new ChangeFeed(rings, null, null);
-        for (int sequence = 1; sequence <= changeCount; sequence++) {
-            var version = new Version(baseTimestamp + sequence, Site.EAST);
-            feed.recordChange(
-                    KEY,
-                    Change.Kind.PUT,
-                    new DocumentMetadata(version, VersionVector.EMPTY, false, sequence, sequence, Attributes.EMPTY));
-        }
-        return feed;
-    }
-
-    private static ChangeFeed importFeed(ChangeRings rings, ChangeFeed exporter, long lastSequence) {
-        var feed = new ChangeFeed(rings, null, null);
-        exporter.exportChanges().forEach(feed::importChanges);
-        feed.resetSequences(lastSequence, 0);
-        return feed;
     }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class PurgedDeleteTest {
     private static final Key KEY = Key.of("pallet-7");
-    private static final int OTHER_KEY_COUNT = 200;
+    private static final int OTHER_KEY_COUNT = 600;
     private static final Duration RETENTION = Duration.ofSeconds(10);
     private static final StoreSettings SETTINGS = TestSite.SETTINGS.withRetentions(RETENTION, null);
 
@@ -36,7 +36,7 @@ class PurgedDeleteTest {
         var beforeDelete = east.getQueries().getEndCursor();
         east.deleteDocument(KEY);
         var afterDelete = east.getQueries().getEndCursor();
-        overflowRing();
+        overflowFeed();
 
         purgeTombstones();
 
@@ -53,7 +53,7 @@ class PurgedDeleteTest {
         var beforeDelete = east.getQueries().getEndCursor();
         east.deleteDocument(KEY);
         var afterDelete = east.getQueries().getEndCursor();
-        overflowRing();
+        overflowFeed();
         purgeTombstones();
 
         List<Runnable> events =
@@ -83,7 +83,7 @@ class PurgedDeleteTest {
     void reportsOmissionIfPurgeHappensDuringScan() {
         var cursor = east.getQueries().getEndCursor();
         east.deleteDocument(KEY);
-        overflowRing();
+        overflowFeed();
         var firstPage = east.getQueries().readChanges(cursor, 1);
 
         purgeTombstones();
@@ -96,7 +96,7 @@ class PurgedDeleteTest {
     void continuesScansThatNeedNoPurgedTombstone() {
         east.deleteDocument(KEY);
         var afterDelete = east.getQueries().getEndCursor();
-        overflowRing();
+        overflowFeed();
         var resumedScan = east.getQueries().readChanges(afterDelete, 1).nextCursor();
         var scanFromStart = east.getQueries().readChanges(ChangeCursor.START, 1).nextCursor();
 
@@ -108,14 +108,14 @@ class PurgedDeleteTest {
     }
 
     @Test
-    void reportsOmissionToScanFromStartOnceLaterDeleteIsPurgedAndLeavesRing() {
-        overflowRing();
+    void reportsOmissionToScanFromStartOnceLaterDeleteIsPurgedAndLeavesFeed() {
+        overflowFeed();
         var cursor = east.getQueries().readChanges(ChangeCursor.START, 1).nextCursor();
         east.deleteDocument(KEY);
         purgeTombstones();
         assertThat(readPages(cursor)).noneMatch(ChangePage::omitsDeletes);
 
-        overflowRing();
+        overflowFeed();
 
         assertThat(readPages(cursor)).allMatch(ChangePage::omitsDeletes);
     }
@@ -128,7 +128,7 @@ class PurgedDeleteTest {
         return pages;
     }
 
-    private void overflowRing() {
+    private void overflowFeed() {
         IntStream.range(0, OTHER_KEY_COUNT).forEach(index -> east.putDocument(Key.of("key-" + index), "a"));
     }
 

@@ -215,9 +215,9 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         return getCas(key);
     }
 
-    /** Overwrites the change feed's ring, which survives restarts, with writes of more than 16 bytes each. */
+    /** Displaces the feed's retained changes, which survive restarts, with writes of at least 5 bytes each. */
     void evictChanges() {
-        for (int index = 0; index < pair.storeSettings.changeFeedBytes() / 16; index++) {
+        for (int index = 0; index < pair.storeSettings.changeFeedBytes() / 4; index++) {
             writeDocument("filler", "filler");
         }
         pair.waitUntilConverged();

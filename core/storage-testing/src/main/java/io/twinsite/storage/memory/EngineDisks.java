@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What an engine keeps across restarts. {@code store} stands for RocksDB. */
-public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store, MemoryDisk ringDisk) {
+public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store, MemoryDisk changeDisk) {
     public EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store) {
         this(segmentDisk, store, new MemoryDisk());
     }
@@ -14,7 +14,8 @@ public record EngineDisks(MemoryDisk segmentDisk, MemoryKeyValueStore store, Mem
     }
 
     public EngineDisks copyAfterPowerLoss(RandomGenerator random) {
-        return new EngineDisks(segmentDisk.copyAfterPowerLoss(random), store.copyStore(), ringDisk.copyDisk());
+        return new EngineDisks(
+                segmentDisk.copyAfterPowerLoss(random), store.copyStore(), changeDisk.copyAfterPowerLoss(random));
     }
 
     /** Puts the segments and the store on one file system, whose free space {@code freeBytes} returns. */

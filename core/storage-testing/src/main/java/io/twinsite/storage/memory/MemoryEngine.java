@@ -5,9 +5,12 @@ import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.changes.ChangeFiles;
+import io.twinsite.storage.changes.ChangeRetention;
 import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.engine.KeyValueDocuments;
+import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SnapshotFiles;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +22,7 @@ import java.util.List;
 public final class MemoryEngine implements StorageEngine {
     private final EngineOptions options;
     private final MemoryKeyValueStore store;
-    private final MemoryDisk ringDisk;
+    private final MemoryDisk changeDisk;
     private final List<ShardStorage> shards = new ArrayList<>();
     private final List<Runnable> stalledFlushes = new ArrayList<>();
     private boolean isFlushStalled;
@@ -28,16 +31,26 @@ public final class MemoryEngine implements StorageEngine {
         this(options, new MemoryKeyValueStore(), new MemoryDisk());
     }
 
-    private MemoryEngine(EngineOptions options, MemoryKeyValueStore store, MemoryDisk ringDisk) {
+    private MemoryEngine(EngineOptions options, MemoryKeyValueStore store, MemoryDisk changeDisk) {
+        this(options, store, changeDisk, changeDisk);
+    }
+
+    private MemoryEngine(
+            EngineOptions options, MemoryKeyValueStore store, MemoryDisk changeDisk, SegmentDisk changeDiskView) {
         this.options = options;
         this.store = store;
-        this.ringDisk = ringDisk;
+        this.changeDisk = changeDisk;
         var snapshotFiles = new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run);
+        var changeFiles = new ChangeFiles(changeDiskView, ChangeRetention.createDefault(options.shardCount()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
-            var shard = new BufferedShard(
-                    shardIndex, options, store, KeyValueDocuments::new, this::executeFlush, snapshotFiles);
-            shard.setRingDisk(ringDisk);
-            shards.add(shard);
+            shards.add(new BufferedShard(
+                    shardIndex,
+                    options,
+                    store,
+                    KeyValueDocuments::new,
+                    this::executeFlush,
+                    snapshotFiles,
+                    changeFiles));
         }
     }
 
@@ -50,8 +63,8 @@ public final class MemoryEngine implements StorageEngine {
         return store;
     }
 
-    public MemoryDisk getRingDisk() {
-        return ringDisk;
+    public MemoryDisk getChangeDisk() {
+        return changeDisk;
     }
 
     public PartitionStorage getPartition(int partition) {
@@ -82,7 +95,12 @@ public final class MemoryEngine implements StorageEngine {
 
     /** Like {@link #copyDurableState()}, but reopens the copy with {@code newOptions}. */
     public MemoryEngine copyDurableState(EngineOptions newOptions) {
-        return new MemoryEngine(newOptions, store.copyStore(), ringDisk.copyDisk());
+        return new MemoryEngine(newOptions, store.copyStore(), changeDisk.copyDisk());
+    }
+
+    /** Like {@link #copyDurableState(EngineOptions)}, but the copy keeps its recent changes on {@code otherChangeDisk}. */
+    public MemoryEngine copyDurableState(EngineOptions newOptions, SegmentDisk otherChangeDisk) {
+        return new MemoryEngine(newOptions, store.copyStore(), new MemoryDisk(), otherChangeDisk);
     }
 
     @Override

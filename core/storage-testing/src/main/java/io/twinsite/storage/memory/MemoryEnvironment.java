@@ -133,8 +133,8 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     }
 
     @Override
-    public SegmentDisk openRingDisk() {
-        return disks.ringDisk();
+    public SegmentDisk openChangeDisk() {
+        return disks.changeDisk();
     }
 
     /** Makes the scrub keep its progress in the real {@code file}. Call it before opening the engine. */

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a partition's components, and flushes them together with its applied index and header. */
@@ -142,7 +143,7 @@ final class BufferedPartition implements PartitionStorage {
     }
 
     @Override
-    public SnapshotExport openExport(Set<Key> lostKeys, List<byte[]> attachments) {
+    public SnapshotExport openExport(Set<Key> lostKeys, Supplier<byte @Nullable []> attachments) {
         return new SnapshotWriter(this, store.openSnapshot(partition), loader, lostKeys, attachments);
     }
 

@@ -1,15 +1,16 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.storage.ChangeLog;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ReadScope;
-import io.twinsite.storage.RingContent;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StagedSnapshot;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.changes.ChangeFiles;
+import io.twinsite.storage.changes.ChangeStore;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueStore;
-import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SnapshotFiles;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,10 +48,9 @@ public final class BufferedShard implements ShardStorage {
     private final List<BufferedPartition> partitions = new ArrayList<>();
     private final UnflushedBytes unflushedBytes = new UnflushedBytes();
     private final List<Runnable> nextFlushCallbacks = new ArrayList<>();
-    private final List<RingFile> ringFiles = new ArrayList<>();
+    private final ChangeStore changeStore;
 
     private final SortedMap<Integer, String> damageByPartition = new TreeMap<>();
-    private @Nullable SegmentDisk ringDisk;
     private @Nullable Flush runningFlush;
     private boolean isDirty;
     private boolean isFlushRequested;
@@ -78,8 +78,9 @@ public final class BufferedShard implements ShardStorage {
             KeyValueStore store,
             DocumentBackend backend,
             Executor flushExecutor,
-            SnapshotFiles files) {
-        this(shardIndex, options, store, backend, flushExecutor, files, new ReadScope(), Runnable::run);
+            SnapshotFiles files,
+            ChangeFiles changeFiles) {
+        this(shardIndex, options, store, backend, flushExecutor, files, changeFiles, new ReadScope(), Runnable::run);
     }
 
     /** Opens the shard's partitions as of the last commit to {@code store}. */
@@ -90,6 +91,7 @@ public final class BufferedShard implements ShardStorage {
             DocumentBackend backend,
             Executor flushExecutor,
             SnapshotFiles snapshotFiles,
+            ChangeFiles changeFiles,
             ReadScope readScope,
             Executor loadExecutor) {
         this.shardIndex = shardIndex;
@@ -99,6 +101,7 @@ public final class BufferedShard implements ShardStorage {
         this.flushExecutor = flushExecutor;
         this.readScope = readScope;
         var loader = new StoreLoader(store, readScope, loadExecutor);
+        this.changeStore = new ChangeStore(shardIndex, changeFiles, readScope, loadExecutor, unflushedBytes::addBytes);
         this.installer = new SnapshotInstaller(snapshotFiles);
         for (int partition = shardIndex; partition < options.partitionCount(); partition += options.shardCount()) {
             partitions.add(new BufferedPartition(partition, this, store, loader, backend, unflushedBytes));
@@ -108,16 +111,9 @@ public final class BufferedShard implements ShardStorage {
         partitions.forEach(BufferedPartition::loadState);
     }
 
-    /** Sets the directory for {@link #attachRing}, which otherwise does nothing. */
-    public void setRingDisk(SegmentDisk ringDisk) {
-        this.ringDisk = ringDisk;
-    }
-
     @Override
-    public void attachRing(String fileExtension, RingContent ring) {
-        if (ringDisk != null) {
-            ringFiles.add(new RingFile(ringDisk, shardIndex + "." + fileExtension, ring));
-        }
+    public ChangeLog openChangeLog(int partition, int maxBytes) {
+        return changeStore.openLog(partition, maxBytes);
     }
 
     @Override
@@ -134,6 +130,7 @@ public final class BufferedShard implements ShardStorage {
     public void tick(long monotonicNanos, IntConsumer flushListener) {
         store.throwIfFailed();
         readScope.expireLoads(monotonicNanos);
+        changeStore.tick(monotonicNanos);
         store.getDamage()
                 .drainDamage(
                         this::hasPartition,
@@ -290,7 +287,7 @@ public final class BufferedShard implements ShardStorage {
         flush.frozenPartitionCount = endIndex;
         if (endIndex == partitions.size()) {
             backend.freezeChanges(flush.changes, () -> flush.isUrgent);
-            ringFiles.forEach(ringFile -> ringFile.freezeChanges(flush.changes));
+            changeStore.freezeChanges(flush.changes);
             flush.commit = CompletableFuture.runAsync(() -> commitChanges(flush.changes), flushExecutor);
         }
     }

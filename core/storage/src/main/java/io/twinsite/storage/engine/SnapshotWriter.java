@@ -14,14 +14,14 @@ import io.twinsite.storage.SnapshotExport;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeyValueStore;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a point-in-time view of a partition: attachments, documents, mutations, each table, then the trailer. */
 final class SnapshotWriter implements SnapshotExport {
@@ -31,7 +31,7 @@ final class SnapshotWriter implements SnapshotExport {
     private final List<BufferedTable> tables;
     private final long appliedIndex;
     private final byte[] header;
-    private final Queue<byte[]> attachments;
+    private final Supplier<byte @Nullable []> attachments;
 
     private final Map<Key, StoredDocument> lostDocuments = new TreeMap<>();
     private long nextPosition = ScanOrder.START;
@@ -49,7 +49,7 @@ final class SnapshotWriter implements SnapshotExport {
             KeyValueStore.Snapshot storeSnapshot,
             StoreLoader loader,
             Set<Key> lostKeys,
-            List<byte[]> attachments) {
+            Supplier<byte @Nullable []> attachments) {
         var reader = loader.wrapReader(storeSnapshot);
         this.storeSnapshot = storeSnapshot;
         this.documents = partition.getDocuments().openSnapshot(storeSnapshot);
@@ -59,7 +59,7 @@ final class SnapshotWriter implements SnapshotExport {
                 .toList();
         this.appliedIndex = partition.getAppliedIndex();
         this.header = partition.getHeader();
-        this.attachments = new ArrayDeque<>(attachments);
+        this.attachments = attachments;
         this.nextSequence = mutationLog.getFirstSequence();
         lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
     }
@@ -116,9 +116,10 @@ final class SnapshotWriter implements SnapshotExport {
     private void writeItems(ByteWriter chunk, int targetBytes) {
         do {
             int remainingBytes = Math.max(1, targetBytes - chunk.getSize());
-            if (!attachments.isEmpty()) {
+            byte[] attachment = attachments.get();
+            if (attachment != null) {
                 beginItem(chunk, SnapshotFormat.ATTACHMENT);
-                chunk.writeBytes(attachments.remove());
+                chunk.writeBytes(attachment);
             } else if (nextPosition != ScanOrder.END) {
                 writeDocuments(chunk, remainingBytes);
             } else if (nextSequence <= mutationLog.getLastSequence()) {

@@ -15,8 +15,8 @@ public interface EngineEnvironment {
 
     SegmentDisk openSegmentDisk();
 
-    /** Returns the directory of the shards' {@linkplain io.twinsite.storage.RingContent rings}. */
-    SegmentDisk openRingDisk();
+    /** Returns the directory of the partitions' {@linkplain io.twinsite.storage.ChangeLog recent changes}. */
+    SegmentDisk openChangeDisk();
 
     EngineClock getClock();
 

@@ -59,7 +59,7 @@ final class FileEnvironment implements EngineEnvironment {
     }
 
     @Override
-    public SegmentDisk openRingDisk() {
+    public SegmentDisk openChangeDisk() {
         return new SegmentDirectory(directory.resolve("changes"));
     }
 

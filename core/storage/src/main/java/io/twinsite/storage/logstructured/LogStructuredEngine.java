@@ -10,6 +10,8 @@ import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.changes.ChangeFiles;
+import io.twinsite.storage.changes.ChangeRetention;
 import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.index.PartitionIndex;
@@ -40,6 +42,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private final KeyValueStore store;
     private final SegmentTable segments;
     private final SnapshotFiles snapshotFiles;
+    private final ChangeFiles changeFiles;
     private final GarbageCollector garbageCollector;
 
     /**
@@ -65,6 +68,8 @@ public final class LogStructuredEngine implements StorageEngine {
             var diskLimiter = new DiskLimiter(environment.getClock());
             snapshotFiles = new SnapshotFiles(disk, diskLimiter, environment.createExecutor("engine-snapshot", 1));
             segments = addResource(new SegmentTable(disk, diskLimiter));
+            changeFiles =
+                    new ChangeFiles(environment.openChangeDisk(), ChangeRetention.createDefault(options.shardCount()));
             garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
@@ -79,7 +84,7 @@ public final class LogStructuredEngine implements StorageEngine {
 
     @Override
     public long getDiskBytes() {
-        return store.getDiskBytes() + segments.getDiskBytes();
+        return store.getDiskBytes() + segments.getDiskBytes() + changeFiles.getDiskBytes();
     }
 
     @Override
@@ -92,6 +97,7 @@ public final class LogStructuredEngine implements StorageEngine {
         store.setSpaceScarce(space.isScarce());
         garbageCollector.setFreeSpace(space);
         snapshotFiles.setFreeSpace(space);
+        changeFiles.setFreeSpace(space);
     }
 
     @Override
@@ -132,7 +138,6 @@ public final class LogStructuredEngine implements StorageEngine {
                 epochs,
                 new GarbageCollector(
                         segments, indexes, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
-        SegmentDisk ringDisk = environment.openRingDisk();
         var storeThreads = environment.createExecutor("engine-store-read", STORE_READ_THREAD_COUNT);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             var readScope = new ReadScope();
@@ -150,9 +155,9 @@ public final class LogStructuredEngine implements StorageEngine {
                     backend,
                     environment.createExecutor("engine-flush-" + shardIndex, 1),
                     snapshotFiles,
+                    changeFiles,
                     readScope,
                     storeThreads);
-            shard.setRingDisk(ringDisk);
             shards.add(shard);
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.model.Key;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.changes.ChangeFiles;
+import io.twinsite.storage.changes.ChangeRetention;
 import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -31,7 +33,8 @@ class BufferedShardTest implements DocumentBackend {
             new MemoryKeyValueStore(),
             this,
             _ -> {},
-            new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run));
+            new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run),
+            new ChangeFiles(new MemoryDisk(), ChangeRetention.createDefault(1)));
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {

@@ -110,7 +110,7 @@ public record ClusterSettings(
     private static StoreSettings drawStoreSettings(Scheduler scheduler) {
         var defaults = StoreSettings.DEFAULTS;
         return defaults.withRetentions(Duration.ofMillis(scheduler.pickElement(List.of(1, 500, 60_000))), null)
-                .withMemoryBudgets(scheduler.drawBoolean(0.2) ? 8 << 10 : defaults.maxPendingBytes(), 64 << 10)
+                .withMemoryBudgets(scheduler.drawBoolean(0.2) ? 8 << 10 : defaults.maxPendingBytes(), 8 << 10)
                 .withEntryFragmentBytes(scheduler.drawBoolean(0.4) ? 1 << 10 : defaults.entryFragmentBytes())
                 .withBacklogBudget(scheduler.drawBoolean(0.2) ? 2 << 10 : defaults.backlogBudgetBytes());
     }

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The ring has 4,096 bytes, so ten changes always fit. */
-class ChangeRingRestartTest {
+/** The feed retains 4,096 bytes, so ten changes always fit. */
+class ChangeFeedRestartTest {
     private static final Key KEY = Key.of("pallet-7");
     private static final int RETAINED_COUNT = 10;
 
@@ -30,7 +30,7 @@ class ChangeRingRestartTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void retainsLastChangesAcrossRestartsOfWrappingRing(int seed) {
+    void retainsLastChangesAcrossRestartsOfFullFeed(int seed) {
         var random = new SplittableRandom(seed);
         for (int round = 0; round < 12; round++) {
             writeDocuments(random, RETAINED_COUNT + random.nextInt(40));
@@ -50,18 +50,19 @@ class ChangeRingRestartTest {
         for (int round = 0; round < 12; round++) {
             writeDocuments(random, 1 + random.nextInt(20));
             east.flushEngines();
-            var disk = east.getEngine().getRingDisk();
+            var disk = east.getEngine().getChangeDisk();
             switch (random.nextInt(3)) {
                 case 0 -> disk.flipRandomBit(random);
                 case 1 -> disk.failRandomSector(random);
-                default -> disk.openSegmentFile("0.changes").truncateTo(random.nextInt(4096));
+                default -> disk.openSegmentFile(disk.listFiles().getLast()).truncateTo(random.nextInt(4096));
             }
             east.restartReplicas();
 
             for (int sequence = 0; sequence < history.size(); sequence++) {
                 List<Change> changes = readChanges(sequence);
                 if (!changes.getFirst().coalesced()) {
-                    assertThat(changes).isEqualTo(history.subList(sequence, history.size()));
+                    // A page ends before a damaged block, and the next iterations read from there on.
+                    assertThat(changes).isEqualTo(history.subList(sequence, sequence + changes.size()));
                 }
             }
         }
@@ -88,7 +89,13 @@ class ChangeRingRestartTest {
     /** Returns the changes after {@code sequence}, with cursors that omit the feed's ID. */
     private List<Change> readChanges(int sequence) {
         return east.getQueries().readChanges(ChangeCursor.ofSequence(sequence), 1000).changes().stream()
-                .map(change -> change.withCursor(change.cursor().withStreamId(0)))
+                .map(change -> new Change(
+                        change.cursor().withStreamId(0),
+                        change.key(),
+                        change.kind(),
+                        change.version(),
+                        change.cas(),
+                        change.coalesced()))
                 .toList();
     }
 }

@@ -2,31 +2,29 @@ package io.twinsite.partition.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.loss.LostDocuments;
+import io.twinsite.storage.ChangeLog;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
-import io.twinsite.storage.engine.BufferedShard;
+import io.twinsite.storage.changes.ChangeView;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEngine;
 import io.twinsite.storage.segment.SegmentDisk;
-import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,14 +32,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Partitions share the rings of their shards. A fault of a ring's file may shorten a feed, but never changes a line. */
-class ChangeRingFileTest {
+/** Partitions share files. A fault of a file may shorten a feed, but never changes a line. */
+class ChangeFileFaultTest {
     private static final int PARTITION_COUNT = 4;
-    private static final int RING_BYTES = 8192;
-    private static final String FILE_NAME = "0.changes";
-
-    /** Six records with such keys fill a sector exactly, so sectors of different runs can be adjacent. */
-    private static final int ALIGNED_KEY_BYTES = 56;
+    private static final int FILE_BYTES = 8192;
+    private static final int RETAINED_BYTES = 4096;
 
     private static final FeedId FEED_ID = new FeedId(StreamOffer.INITIAL_STREAM_ID, 0, new FeedEpochs());
 
@@ -78,7 +73,6 @@ class ChangeRingFileTest {
     void returnsNoWrongChangeAfterSnapshots(Fault fault) throws IOException {
         for (int seed = 0; seed < 20; seed++) {
             var node = new Node(seed);
-            node.faultyFileName = seed % 4 < 2 ? FILE_NAME : "0.imported";
             for (int round = 0; round < 20; round++) {
                 node.writeChanges();
                 node.reimportChanges(node.random.nextInt(PARTITION_COUNT));
@@ -91,7 +85,6 @@ class ChangeRingFileTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "retained changes of partition 1")
     void retainsChangesAfterChangeOfShardCount() {
         var node = new Node(0);
         while (node.histories.get(1).isEmpty()) {
@@ -101,14 +94,14 @@ class ChangeRingFileTest {
         node.options = node.options.withShardCount(2);
         node.restart(node.disk);
 
-        assertThat(node.feeds.get(1).exportChanges())
+        Change first = node.histories.get(1).getFirst();
+        assertThat(node.feeds.get(1).containsVersion(first.key(), first.version()))
                 .as("retained changes of partition 1")
-                .isNotEmpty();
+                .isTrue();
     }
 
     private static final class Node {
         final SplittableRandom random;
-        final boolean areRecordsAligned;
         final List<List<Change>> histories = Stream.<List<Change>>generate(ArrayList::new)
                 .limit(PARTITION_COUNT)
                 .toList();
@@ -117,30 +110,28 @@ class ChangeRingFileTest {
         EngineOptions options = EngineOptions.createDefault(PARTITION_COUNT, 1);
         MemoryEngine engine = new MemoryEngine(options);
         MemoryDisk disk = new MemoryDisk();
-        String faultyFileName = FILE_NAME;
         long timestamp;
 
         Node(int seed) {
             random = new SplittableRandom(seed);
-            areRecordsAligned = seed % 2 == 0;
             restart(disk);
         }
 
         void restartWithFault(Fault fault) throws IOException {
+            String faultyFileName =
+                    disk.listFiles().get(random.nextInt(disk.listFiles().size()));
             switch (fault) {
                 case FLIPPED_BIT -> disk.flipRandomBit(random);
                 case UNREADABLE_SECTOR -> disk.failRandomSector(random);
-                case TRUNCATED_FILE -> disk.openSegmentFile(faultyFileName).truncateTo(random.nextInt(RING_BYTES));
+                case TRUNCATED_FILE -> disk.openSegmentFile(faultyFileName).truncateTo(random.nextInt(FILE_BYTES));
                 case STALE_FILE -> {
                     diskCopies.add(disk);
                     disk = diskCopies.get(random.nextInt(diskCopies.size())).copyDisk();
                 }
                 case FULL_DISK -> {
-                    if (disk.listFiles().contains(faultyFileName)) {
-                        disk.deleteFile(faultyFileName);
-                    }
+                    disk.deleteFile(faultyFileName);
                     restart(disk);
-                    disk.setCapacityBytes(random.nextInt(RING_BYTES));
+                    disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(FILE_BYTES));
                     writeChanges();
                     writeChanges();
                     disk.setCapacityBytes(Long.MAX_VALUE);
@@ -153,21 +144,14 @@ class ChangeRingFileTest {
                 case CHANGED_SHARD_COUNT -> options = options.withShardCount(1 + random.nextInt(PARTITION_COUNT));
                 case SHORT_READ -> {}
             }
-            restart(fault == Fault.SHORT_READ ? createShortReadDisk(random.nextInt(RING_BYTES)) : disk);
+            restart(fault == Fault.SHORT_READ ? createShortReadDisk(random.nextInt(FILE_BYTES)) : disk);
         }
 
-        void restart(SegmentDisk ringDisk) {
-            engine = engine.copyDurableState(options);
-            List<ChangeRings> rings = IntStream.range(0, options.shardCount())
-                    .mapToObj(shardIndex -> {
-                        var shard = (BufferedShard) engine.getShard(shardIndex);
-                        shard.setRingDisk(ringDisk);
-                        return ChangeRings.open(shard, RING_BYTES);
-                    })
-                    .toList();
+        void restart(SegmentDisk changeDisk) {
+            engine = engine.copyDurableState(options, changeDisk);
             feeds.clear();
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-                feeds.add(openFeed(rings.get(partition % rings.size()), engine.getPartition(partition)));
+                feeds.add(openFeed(openLog(partition), engine.getPartition(partition)));
             }
         }
 
@@ -179,10 +163,10 @@ class ChangeRingFileTest {
                 List<Change> history = histories.get(partition);
                 int sequence = history.size() + 1;
                 var version = new Version(++timestamp, Site.EAST);
-                var key = Key.of("k".repeat(areRecordsAligned ? ALIGNED_KEY_BYTES : 1 + random.nextInt(250)));
-                var metadata = new DocumentMetadata(
-                        version, VersionVector.EMPTY, false, timestamp, sequence, Attributes.EMPTY);
-                feeds.get(partition).recordChange(key, Change.Kind.PUT, metadata);
+                var key = Key.of("k".repeat(1 + random.nextInt(250)));
+                byte[] keyBytes = key.getBytes();
+                openLog(partition)
+                        .appendChange(ChangeView.PUT, keyBytes, 0, keyBytes.length, timestamp, Site.EAST, timestamp);
                 var cursor = FEED_ID.stampCursor(ChangeCursor.ofSequence(sequence));
                 history.add(new Change(cursor, key, Change.Kind.PUT, version, timestamp, false));
                 engine.getPartition(partition).markApplied(sequence);
@@ -198,10 +182,9 @@ class ChangeRingFileTest {
             ChangeFeed feed = feeds.get(partition);
             int sequence = histories.get(partition).size();
             var header = new ByteWriter();
-            feed.writeRingReference(header);
-            feed.exportChanges().forEach(feed::importChanges);
-            feed.resetSequences(sequence, 0);
-            feed.readRingReference(new ByteReader(header.toByteArray()));
+            feed.writeReference(header);
+            Stream.generate(feed.exportChanges()).takeWhile(Objects::nonNull).forEach(feed::importChanges);
+            feed.restoreChanges(sequence, 0, new ByteReader(header.toByteArray()));
             engine.getPartition(partition).markApplied(sequence);
         }
 
@@ -247,14 +230,17 @@ class ChangeRingFileTest {
                     });
         }
 
-        private static ChangeFeed openFeed(ChangeRings rings, PartitionStorage storage) {
+        private ChangeLog openLog(int partition) {
+            return engine.getShard(partition % options.shardCount()).openChangeLog(partition, RETAINED_BYTES);
+        }
+
+        private static ChangeFeed openFeed(ChangeLog log, PartitionStorage storage) {
             var documents = storage.getDocuments();
-            var feed = new ChangeFeed(rings, documents, new LostDocuments(documents));
-            feed.resetSequences(storage.getAppliedIndex(), 0);
-            feed.readRingReference(new ByteReader(storage.getHeader()));
+            var feed = new ChangeFeed(log, documents, new LostDocuments(documents));
+            feed.restoreChanges(storage.getAppliedIndex(), 0, new ByteReader(storage.getHeader()));
             storage.setHeaderEncoder(() -> {
                 var writer = new ByteWriter();
-                feed.writeRingReference(writer);
+                feed.writeReference(writer);
                 return writer.toByteArray();
             });
             return feed;

@@ -1,0 +1,22 @@
+package io.twinsite.storage.changes;
+
+/** A file to which one shard appends its flushes. The monitor of {@link ChangeFiles} guards the other mutable fields. */
+final class BlockFile {
+    final String name;
+    final long createdNanos;
+    volatile boolean isDeleted;
+
+    long sizeBytes;
+    int blockCount;
+    long lastWriteNanos;
+    boolean isBeingWritten;
+
+    /** Until then, this file and those written after its creation do not expire. */
+    long holdEndNanos;
+
+    BlockFile(String name, long createdNanos) {
+        this.name = name;
+        this.createdNanos = createdNanos;
+        this.lastWriteNanos = createdNanos;
+    }
+}
