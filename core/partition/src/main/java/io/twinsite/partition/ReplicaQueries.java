@@ -105,8 +105,13 @@ final class ReplicaQueries implements PartitionQueries {
     }
 
     @Override
-    public LongSupplier getChangeSequenceView() {
-        return state.getChangeFeed().getSequenceView();
+    public long watchChanges(Runnable listener) {
+        return state.getChangeFeed().watchChanges(listener);
+    }
+
+    @Override
+    public @Nullable ChangePage readRetainedChanges(ChangeCursor cursor, int limit) {
+        return state.getChangeFeed().readRetainedChanges(cursor, clampLimit(limit), getFeedId());
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,6 +140,23 @@ class ChangeFeedIT {
                 .extracting(ChangeJson::kind)
                 .containsExactly(Kind.PUT, Kind.IMPORT, Kind.DELETE);
         assertThat(readChanges("put,delete,import")).isEmpty();
+    }
+
+    @Test
+    void followerGetsSameLinesAsLaterReader() {
+        var followedLines = new ConcurrentLinkedQueue<ChangeJson>();
+        var request = createRequest("put,delete").setParameter("follow", true);
+        var _ = CompletableFuture.supplyAsync(
+                () -> client.streamJsonLines(request, ChangeJson.class, followedLines::add),
+                Thread::startVirtualThread);
+
+        IntStream.range(0, 300).forEach(index -> CLUSTER.putDocument("east", "pushed-" + index % 40, "{}"));
+
+        var expectedLines = readChanges("put,delete").stream().collect(Collectors.groupingBy(ChangeJson::partition));
+        Conditions.waitUntilAsserted(
+                () -> assertThat(followedLines.stream().collect(Collectors.groupingBy(ChangeJson::partition)))
+                        .isEqualTo(expectedLines));
+        assertThat(followedLines).hasSize(300);
     }
 
     @Test

@@ -70,7 +70,7 @@ public final class ChangeFeedRoutes {
     }
 
     private ApiResponse streamChanges(ApiRequest apiRequest) {
-        return streamFeed(apiRequest, changeBudget, request -> new DocumentFeed(reader, request));
+        return streamFeed(apiRequest, changeBudget, request -> new DocumentFeed(reader, request, changeBudget));
     }
 
     private ApiResponse streamConflicts(ApiRequest apiRequest) {

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** This site's conflict records, in commit order within each partition. */
 final class ConflictFeed implements Feed<ConflictFeed.Page> {
@@ -87,9 +86,8 @@ final class ConflictFeed implements Feed<ConflictFeed.Page> {
                 .sum();
     }
 
-    // Conflicts are rare, so only the full polls look for new ones.
     @Override
-    public boolean isUnchanged(int partition, @Nullable ChangeCursor cursor) {
+    public boolean isRarelyChanged() {
         return true;
     }
 

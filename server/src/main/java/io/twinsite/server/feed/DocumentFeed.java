@@ -6,11 +6,14 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
+import io.twinsite.server.gateway.ReadBudget;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.LineStream;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +26,18 @@ final class DocumentFeed implements Feed<ChangePage> {
     private final FeedReader reader;
     private final FeedRequest request;
     private final ChangeEncoder encoder;
+    private final ReadBudget budget;
+    private @Nullable StreamSubscription subscription;
 
-    DocumentFeed(FeedReader reader, FeedRequest request) {
+    DocumentFeed(FeedReader reader, FeedRequest request, ReadBudget budget) {
+        this.budget = budget;
         this.encoder = new ChangeEncoder(request.kinds());
         this.reader = reader;
         this.request = request;
+    }
+
+    static long estimateLineBytes(int changeCount) {
+        return (long) changeCount * (CHANGE_OVERHEAD_BYTES + Limits.MAX_KEY_BYTES);
     }
 
     @Override
@@ -43,7 +53,7 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     @Override
     public long estimateMaxPageBytes(int limit) {
-        return (long) limit * (CHANGE_OVERHEAD_BYTES + Limits.MAX_KEY_BYTES);
+        return estimateLineBytes(limit);
     }
 
     @Override
@@ -54,8 +64,25 @@ final class DocumentFeed implements Feed<ChangePage> {
     }
 
     @Override
-    public boolean isUnchanged(int partition, @Nullable ChangeCursor cursor) {
-        return reader.isUnchanged(partition, cursor);
+    public Set<Integer> startPushing(LineStream stream, Map<Integer, ChangeCursor> cursors) {
+        if (subscription == null) {
+            subscription = new StreamSubscription(stream, new ChangeEncoder(request.kinds()), budget);
+        }
+        return reader.subscribeToLedPartitions(subscription, cursors);
+    }
+
+    @Override
+    public Map<Integer, ChangeCursor> awaitReturnedCursors(Duration timeout) {
+        return subscription == null
+                ? Feed.super.awaitReturnedCursors(timeout)
+                : subscription.awaitReturnedCursors(timeout);
+    }
+
+    @Override
+    public void stopPushing() {
+        if (subscription != null) {
+            subscription.close();
+        }
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.twinsite.server.feed;
 
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.FeedPage;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.http.LineStream;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** A per-partition sequence of pages that a {@link FeedSession} streams. */
 interface Feed<P extends FeedPage> {
@@ -27,8 +29,23 @@ interface Feed<P extends FeedPage> {
 
     long estimatePageBytes(P page);
 
-    /** Returns whether a poll of {@code partition} is likely to find nothing. The result may be stale. */
-    boolean isUnchanged(int partition, @Nullable ChangeCursor cursor);
+    /** Returns whether new items are so rare that a followed partition needs a poll only at the longest interval. */
+    default boolean isRarelyChanged() {
+        return false;
+    }
+
+    /** Starts to push those partitions of {@code cursors} that need no more polls to {@code stream}, and returns them. */
+    default Set<Integer> startPushing(LineStream stream, Map<Integer, ChangeCursor> cursors) {
+        return Set.of();
+    }
+
+    /** Waits up to {@code timeout} for pushed partitions that need polls again, and returns their cursors. */
+    default Map<Integer, ChangeCursor> awaitReturnedCursors(Duration timeout) {
+        Blocking.sleepFor(timeout);
+        return Map.of();
+    }
+
+    default void stopPushing() {}
 
     /** Writes the line with the cursor from which a client resumes {@code partition} until it has had another line. */
     void writeStart(LineStream stream, int partition, ChangeCursor cursor);

@@ -1,26 +1,31 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
+import io.twinsite.partition.feed.ChangePusher;
+import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.shard.Shard;
 import io.twinsite.shard.peer.NodeId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
-/** Reads one page of many partitions' change feeds, with one call to each leader. */
+/** Reads one page of many partitions' change feeds, with one call to each leader, or subscribes to them. */
 final class FeedReader {
 
     private final NodeServices services;
     private final LeaderRouter router;
-    private final AtomicReferenceArray<@Nullable LongSupplier> sequenceViews;
+    private final Map<Integer, ChangePusher> pushersByShard = new ConcurrentHashMap<>();
     private final Procedure<FeedQuery, Result> procedure;
 
     record Result(List<Integer> partitions, Map<Integer, ChangePage> pages) implements Feed.Result<ChangePage> {}
@@ -28,22 +33,27 @@ final class FeedReader {
     FeedReader(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
         this.services = services;
         this.router = router;
-        this.sequenceViews = new AtomicReferenceArray<>(services.config().partitionCount());
         this.procedure = new Procedure<>(
                 services, "feed.read", FeedQuery.class, Result.class, query -> readLocally(replicas, query));
     }
 
-    /**
-     * Returns whether this node leads {@code partition} and seems to have no change after {@code cursor}, without
-     * calling its shard. After a recovery or a reopening of the replica, only {@link #readPages} corrects the result.
-     */
-    boolean isUnchanged(int partition, @Nullable ChangeCursor cursor) {
-        LongSupplier view = sequenceViews.get(partition);
+    /** Makes the shards push those partitions of {@code cursors} that this node seems to lead, and returns them. */
+    Set<Integer> subscribeToLedPartitions(ChangePusher.Subscription subscription, Map<Integer, ChangeCursor> cursors) {
         NodeId self = services.self();
-        return view != null
-                && cursor != null
-                && view.getAsLong() == cursor.sequence()
-                && services.leaders().getLeader(self.site(), partition) == self.number();
+        Set<Integer> ledPartitions = cursors.keySet().stream()
+                .filter(partition -> services.leaders().getLeader(self.site(), partition) == self.number())
+                .collect(Collectors.toSet());
+        ledPartitions.stream()
+                .collect(Collectors.groupingBy(
+                        partition -> partition % services.config().shardCount(),
+                        Collectors.toMap(Function.identity(), cursors::get)))
+                .forEach((shardIndex, shardCursors) ->
+                        Blocking.awaitResult(services.shards().callShard(shardIndex, shard -> {
+                            ChangePusher pusher = pushersByShard.computeIfAbsent(shardIndex, _ -> createPusher(shard));
+                            pusher.addPartitions(subscription, shardCursors);
+                            return pusher;
+                        })));
+        return ledPartitions;
     }
 
     LeaderRouter.SiteResults<Result> readPages(
@@ -56,10 +66,16 @@ final class FeedReader {
                 mode.policy());
     }
 
+    private static ChangePusher createPusher(Shard shard) {
+        return new ChangePusher(shard.getStoreContext(), partition -> {
+            Partition replica = shard.findPartition(partition);
+            return replica != null && LocalReplicas.canAnswerQueries(replica) ? replica.getQueries() : null;
+        });
+    }
+
     private Result readLocally(LocalReplicas replicas, FeedQuery query) {
         SortedMap<Integer, ChangePage> pages =
                 replicas.queryLeaders(query.selectReadablePartitions(replicas), (partition, queries) -> {
-                    sequenceViews.setRelease(partition, queries.getChangeSequenceView());
                     ChangeCursor cursor = query.cursors().get(partition);
                     return queries.readChanges(
                             cursor == null ? queries.getEndCursor() : cursor, query.limit(), query.allowsStaleRead());

@@ -3,7 +3,6 @@ package io.twinsite.server.feed;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.FeedPage;
 import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.LeaderRouter.SiteResults;
 import io.twinsite.server.gateway.ReadBudget;
@@ -26,7 +25,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one feed response. It polls only as fast as the client reads, so a slow client holds one poll. */
+/**
+ * Streams one feed response. It polls only as fast as the client reads, so a slow client holds one poll. A followed
+ * partition that has caught up is left to {@link Feed#startPushing}.
+ */
 final class FeedSession<P extends FeedPage> implements AutoCloseable {
     // Outlasts an election.
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
@@ -40,7 +42,9 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
     private final Feed<P> feed;
     private final FeedRequest request;
 
+    /** The partitions that need polls. */
     private final Set<Integer> partitions;
+
     private final Set<Integer> unfinishedPartitions = new HashSet<>();
     /** The partitions for which the last poll had no memory, in the order of their next poll. */
     private final Queue<Integer> postponedPartitions = new ArrayDeque<>();
@@ -83,9 +87,25 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
     /** Writes pages until all are delivered or, when following, until {@code shouldStop} or a disconnect. */
     void streamPages(LineStream stream, BooleanSupplier shouldStop) {
         writeStartLines(stream);
+        try {
+            deliverPolls(stream, shouldStop);
+        } finally {
+            feed.stopPushing();
+        }
+    }
+
+    @Override
+    public void close() {
+        pollReservation.close();
+    }
+
+    private void deliverPolls(LineStream stream, BooleanSupplier shouldStop) {
         long intervalMillis = MIN_POLL_INTERVAL_MILLIS;
         var nextHeartbeat = Deadline.fromNow(request.heartbeat());
         while (true) {
+            List<Integer> answeredPartitions = undeliveredResults.stream()
+                    .flatMap(result -> result.partitions().stream())
+                    .toList();
             int pageCount = deliverPoll(stream);
             if (request.heartbeat().isPositive() && nextHeartbeat.hasExpired()) {
                 stream.endLine();
@@ -95,17 +115,31 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
             if (request.follow() ? shouldStop.getAsBoolean() : partitions.isEmpty()) {
                 return;
             }
-            if (unfinishedPartitions.isEmpty()) {
-                intervalMillis = computePollIntervalMillis(intervalMillis, pageCount);
-                Blocking.sleepFor(Duration.ofMillis(intervalMillis));
+            if (request.follow()) {
+                startPushing(stream, answeredPartitions);
             }
-            undeliveredResults = pollPartitions().results();
+            intervalMillis = computePollIntervalMillis(intervalMillis, pageCount);
+            var returnedCursors =
+                    feed.awaitReturnedCursors(Duration.ofMillis(unfinishedPartitions.isEmpty() ? intervalMillis : 0));
+            cursors.putAll(returnedCursors);
+            partitions.addAll(returnedCursors.keySet());
+            if (!partitions.isEmpty()) {
+                undeliveredResults = pollPartitions().results();
+            }
         }
     }
 
-    @Override
-    public void close() {
-        pollReservation.close();
+    // The stream has been flushed, so the pushed lines follow the polled ones.
+    private void startPushing(LineStream stream, List<Integer> answeredPartitions) {
+        var caughtUpCursors = new HashMap<Integer, ChangeCursor>();
+        for (int partition : answeredPartitions) {
+            if (!unfinishedPartitions.contains(partition)) {
+                caughtUpCursors.put(partition, cursors.get(partition));
+            }
+        }
+        if (!caughtUpCursors.isEmpty()) {
+            partitions.removeAll(feed.startPushing(stream, caughtUpCursors));
+        }
     }
 
     // These precede all other lines, so a client that has had any change can resume every partition.
@@ -120,7 +154,10 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
         }
     }
 
-    private static long computePollIntervalMillis(long previousIntervalMillis, int pageCount) {
+    private long computePollIntervalMillis(long previousIntervalMillis, int pageCount) {
+        if (partitions.isEmpty() || feed.isRarelyChanged()) {
+            return MAX_POLL_INTERVAL_MILLIS;
+        }
         if (pageCount == 0) {
             return Math.min(2 * previousIntervalMillis, MAX_POLL_INTERVAL_MILLIS);
         }
@@ -211,16 +248,12 @@ final class FeedSession<P extends FeedPage> implements AutoCloseable {
         });
     }
 
-    // Feed.isUnchanged may be stale, so each partition is still polled as often as in an idle feed.
     private Collection<Integer> selectPartitionsToPoll() {
-        if (nextFullPoll.hasExpired()) {
-            nextFullPoll = Deadline.fromNow(Duration.ofMillis(MAX_POLL_INTERVAL_MILLIS));
-            return partitions;
+        if (feed.isRarelyChanged() && !unfinishedPartitions.isEmpty() && !nextFullPoll.hasExpired()) {
+            return List.copyOf(unfinishedPartitions);
         }
-        return partitions.stream()
-                .filter(partition -> unfinishedPartitions.contains(partition)
-                        || !feed.isUnchanged(partition, cursors.get(partition)))
-                .toList();
+        nextFullPoll = Deadline.fromNow(Duration.ofMillis(MAX_POLL_INTERVAL_MILLIS));
+        return partitions;
     }
 
     /** Writes the last poll's changes, advances the cursors and returns the number of pages that made progress. */

@@ -44,7 +44,7 @@ public final class Blocking {
     }
 
     /** Returns whether it acquired {@code permitCount} permits within {@code timeout}. */
-    static boolean acquirePermits(Semaphore semaphore, int permitCount, Duration timeout) {
+    public static boolean acquirePermits(Semaphore semaphore, int permitCount, Duration timeout) {
         try {
             return semaphore.tryAcquire(permitCount, timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException exception) {

@@ -148,8 +148,8 @@ public final class LocalReplicas {
         return shard.getStoreContext().getStorage().readResident(read);
     }
 
-    // The answers of a waiting partition would report everything as absent.
-    private static boolean canAnswerQueries(Partition replica) {
+    /** Excludes a waiting leader, whose answers would report everything as absent. */
+    public static boolean canAnswerQueries(Partition replica) {
         return replica.isLeader() && !replica.isAwaitingPeer();
     }
 

@@ -8,18 +8,22 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ProblemCode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The body of a JSON Lines response. Writing blocks while the client is slow, so at most one chunk is buffered. */
 public final class LineStream {
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final int PUSHED_BUFFER_BYTES = 8 << 10;
     private static final long PADDING_INTERVAL_SECONDS = 10;
 
     private final Channel channel;
@@ -79,6 +83,34 @@ public final class LineStream {
         if (chunk.readableBytes() >= CHUNK_BYTES) {
             flush();
         }
+    }
+
+    /**
+     * Sends the whole lines that {@code encoder} writes on the connection's event loop, and completes when they have left
+     * or the connection has closed. Any thread may call it, provided that the owner writes only through {@link #getChunk}.
+     */
+    public CompletableFuture<?> pushLines(Consumer<ByteBuf> encoder) {
+        var completion = new CompletableFuture<Void>();
+        channel.eventLoop().execute(() -> {
+            ByteBuf lines = channel.alloc().ioBuffer(PUSHED_BUFFER_BYTES);
+            ChannelPromise promise = channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            promise.addListener(_ -> completion.complete(null));
+            try {
+                encoder.accept(lines);
+                if (lines.isReadable()) {
+                    var _ = channel.writeAndFlush(new DefaultHttpContent(lines.retain()), promise);
+                } else {
+                    promise.setSuccess();
+                }
+            } catch (RuntimeException failure) {
+                // Closing the connection truncates the response, so the client misses no line.
+                promise.setFailure(failure);
+                throw failure;
+            } finally {
+                lines.release();
+            }
+        });
+        return completion;
     }
 
     /**

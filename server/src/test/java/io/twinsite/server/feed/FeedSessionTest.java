@@ -87,11 +87,6 @@ class FeedSessionTest implements Feed<ChangePage> {
     }
 
     @Override
-    public boolean isUnchanged(int partition, ChangeCursor cursor) {
-        return false;
-    }
-
-    @Override
     public void writeStart(LineStream stream, int partition, ChangeCursor cursor) {}
 
     @Override

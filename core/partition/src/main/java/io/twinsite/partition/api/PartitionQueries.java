@@ -5,7 +5,6 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +53,12 @@ public interface PartitionQueries {
     /** Returns the change cursor that this history issues for the position of {@code cursor}. Any other has expired. */
     ChangeCursor stampCursor(ChangeCursor cursor);
 
-    /**
-     * Returns a view of the latest change's sequence that any thread may read. It stops advancing if the replica is
-     * removed or reopened.
-     */
-    LongSupplier getChangeSequenceView();
+    /** Returns the latest change's sequence, and runs {@code listener} once, during the next change. It replaces any other. */
+    long watchChanges(Runnable listener);
+
+    /** Like {@link #readChanges}, but returns null if {@code cursor} needs a scan, or is not one that this replica issues. */
+    @Nullable
+    ChangePage readRetainedChanges(ChangeCursor cursor, int limit);
 
     /** Returns the changes after {@code cursor}, or the current documents that changed if those are not retained. */
     default ChangePage readChanges(ChangeCursor cursor, int limit) {

@@ -20,8 +20,6 @@ import io.twinsite.storage.changes.ChangeWriter;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +28,7 @@ public final class ChangeFeed {
     private final ChangeLog log;
     private final DocumentTable documents;
     private final LostDocuments lostDocuments;
-    private final AtomicLong publishedSequence = new AtomicLong();
-    private final LongSupplier sequenceView = publishedSequence::getAcquire;
+    private @Nullable Runnable changeListener;
     private long removedSequence;
 
     public ChangeFeed(ChangeLog log, DocumentTable documents, LostDocuments lostDocuments) {
@@ -43,7 +40,6 @@ public final class ChangeFeed {
     /** Follows a replacement of the state by one at {@code sequence}. See {@link ChangeLog#restoreChanges}. */
     public boolean restoreChanges(long sequence, long newRemovedSequence, ByteReader reference) {
         removedSequence = newRemovedSequence;
-        publishedSequence.setRelease(sequence);
         return log.restoreChanges(sequence, reference);
     }
 
@@ -62,9 +58,10 @@ public final class ChangeFeed {
         log.importBlock(item);
     }
 
-    /** See {@link io.twinsite.partition.api.PartitionQueries#getChangeSequenceView}. */
-    public LongSupplier getSequenceView() {
-        return sequenceView;
+    /** See {@link io.twinsite.partition.api.PartitionQueries#watchChanges}. */
+    public long watchChanges(Runnable listener) {
+        changeListener = listener;
+        return log.getLastSequence();
     }
 
     /** Returns an upper bound on the sequences of the deletes that a scan can no longer report. */
@@ -94,7 +91,11 @@ public final class ChangeFeed {
             throw new IllegalStateException("change sequences must be consecutive: changeSequence=%d, lastSequence=%d"
                     .formatted(changeSequence, log.getLastSequence()));
         }
-        publishedSequence.setRelease(changeSequence);
+        Runnable listener = changeListener;
+        if (listener != null) {
+            changeListener = null;
+            listener.run();
+        }
     }
 
     /** Returns the page after {@code cursor}, in the history that {@code feedId} identifies. */
@@ -111,6 +112,18 @@ public final class ChangeFeed {
                 page.omitsDeletes(),
                 !cursor.equals(feedId.stampCursor(cursor)) && (cursor.sequence() > 0 || cursor.isScanning()),
                 page.lostRecords());
+    }
+
+    /** See {@link io.twinsite.partition.api.PartitionQueries#readRetainedChanges}. */
+    public @Nullable ChangePage readRetainedChanges(ChangeCursor cursor, int limit, FeedId feedId) {
+        if (cursor.scanEndSequence() != 0 || cursor.streamId() != feedId.getCursorId(cursor.sequence())) {
+            return null;
+        }
+        if (cursor.sequence() == log.getLastSequence()) {
+            return new ChangePage(List.of(), cursor, false);
+        }
+        ChangePage page = readRetainedPage(cursor, limit, feedId);
+        return page == null ? null : new ChangePage(page.runs(), feedId.stampCursor(page.nextCursor()), page.hasMore());
     }
 
     /** See {@link ChangeLog#containsVersion}. */
@@ -130,13 +143,13 @@ public final class ChangeFeed {
         if (cursor.isScanning()) {
             return scanDocuments(cursor, limit, feedId);
         }
-        var page = readRetainedChanges(cursor, limit, feedId);
+        var page = readRetainedPage(cursor, limit, feedId);
         return page != null
                 ? page
                 : scanDocuments(createScanCursor(cursor.sequence(), lastSequence, ScanOrder.START), limit, feedId);
     }
 
-    private @Nullable ChangePage readRetainedChanges(ChangeCursor cursor, int limit, FeedId feedId) {
+    private @Nullable ChangePage readRetainedPage(ChangeCursor cursor, int limit, FeedId feedId) {
         var runs = new ArrayList<ChangeRun>();
         long sequence = cursor.sequence();
         long endSequence = Math.min(log.getLastSequence(), sequence + limit);

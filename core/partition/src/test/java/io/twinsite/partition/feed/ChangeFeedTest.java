@@ -13,7 +13,9 @@ import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -121,18 +123,41 @@ class ChangeFeedTest {
     }
 
     @Test
-    void publishesSequenceOfLatestCommittedChange() {
-        var view = east.getQueries().getChangeSequenceView();
+    void notifiesListenerOnceOfNextCommittedChange() {
+        var notificationCount = new AtomicInteger();
         east.putDocument(KEY, "a");
+        assertThat(east.getQueries().watchChanges(notificationCount::incrementAndGet))
+                .isOne();
         east.submitRequest(Requests.createImport(KEY, null, Condition.EXISTS));
-        assertThat(view.getAsLong()).isOne();
+        assertThat(notificationCount).hasValue(0);
 
         east.runUntilIdle();
-        assertThat(view.getAsLong()).isEqualTo(2);
+        east.putDocument(KEY, "b");
+        assertThat(notificationCount).hasValue(1);
 
         east.flushEngines();
         east.restartReplicas();
-        assertThat(east.getQueries().getChangeSequenceView().getAsLong()).isEqualTo(2);
+        assertThat(east.getQueries().watchChanges(() -> {})).isEqualTo(3);
+    }
+
+    @Test
+    void readsRetainedChangesOnlyForOwnCursorThatNeedsNoScan() {
+        var oldCursor = east.getQueries().getEndCursor();
+        IntStream.range(0, 1000).forEach(_ -> east.putDocument(KEY, "a"));
+        var cursor = east.getQueries().getEndCursor();
+        east.putDocument(KEY, "b");
+        var queries = east.getQueries();
+
+        assertThat(queries.readRetainedChanges(cursor, 10).changes())
+                .hasSize(1)
+                .isEqualTo(queries.readChanges(cursor, 10).changes());
+        assertThat(List.of(
+                        oldCursor,
+                        cursor.withStreamId(cursor.streamId() + 1),
+                        queries.stampCursor(ChangeCursor.ofSequence(5000)),
+                        queries.readChanges(oldCursor, 1).changes().getFirst().cursor()))
+                .allSatisfy(other ->
+                        assertThat(queries.readRetainedChanges(other, 10)).isNull());
     }
 
     @Test
