@@ -8,6 +8,7 @@ import io.twinsite.protocol.config.Sites;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.local.LocalCluster;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -75,6 +76,13 @@ public final class ClusterOptions {
         try (ApiClient client = connectToSite(site)) {
             action.accept(client);
         }
+    }
+
+    /** Returns the directory {@code name} for a command's own files. Each {@code --url} has a separate one. */
+    Path resolveStateDirectory(String name) {
+        Path directory = resolveDirectory().resolve(name);
+        URI url = getLocation().url;
+        return url == null ? directory : directory.resolve(url.getHost() + "-" + url.getPort());
     }
 
     boolean hasUrl() {

@@ -7,7 +7,10 @@ import io.twinsite.tools.importer.Importer;
 import io.twinsite.tools.importer.ImporterSettings;
 import io.twinsite.tools.terminal.CommandLines;
 import io.twinsite.tools.terminal.Terminal;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,7 +33,7 @@ final class ImporterCommand implements Runnable {
             description = "east or west.")
     private String site = Sites.EAST;
 
-    @Option(names = "--from-now", description = "Skip the documents that changed before the start.")
+    @Option(names = "--from-now", description = "Skip the documents that changed before the first start.")
     private boolean startsAtEnd;
 
     @Option(names = "--rewrite-body", description = "Write the unchanged body back together with the metadata.")
@@ -51,16 +54,29 @@ final class ImporterCommand implements Runnable {
     @Option(names = "--importer-index", paramLabel = "I", description = "This importer's index, from 0.")
     private int importerIndex;
 
-    /** Runs until the process is stopped, printing the counters whenever they have changed. */
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Where to save the position (default: a file under importers/ in the cluster's directory).")
+    private @Nullable Path checkpointFile;
+
+    private boolean hasSaveFailed;
+
+    /** Runs until the process is stopped, saving the checkpoint and printing the counters whenever they have changed. */
     @Override
     public void run() {
         var settings =
                 new ImporterSettings(site, new Share(importerIndex, importerCount), startsAtEnd, rewritesBody, delay);
-        try (var importer =
-                new Importer(clusterOptions.readClusterFile().rotateNodes(importerIndex, importerCount), settings)) {
+        Path file = checkpointFile != null
+                ? checkpointFile
+                : clusterOptions
+                        .resolveStateDirectory("importers")
+                        .resolve("%s-%d-of-%d.json".formatted(site, importerIndex, importerCount));
+        try (var importer = new Importer(clusterOptions.readClusterFile().rotateNodes(importerIndex, importerCount), settings, file)) {
             Importer.Statistics previous = null;
             while (true) {
                 Importer.Statistics current = importer.getStatistics();
+                saveCheckpoint(importer, file);
                 if (!current.equals(previous)) {
                     output.printResult(
                             current,
@@ -77,6 +93,20 @@ final class ImporterCommand implements Runnable {
                         .ifPresent(reason -> Terminal.printDiagnostic("Resuming the change feed: " + reason));
                 Polling.sleep(REPORT_INTERVAL);
             }
+        }
+    }
+
+    // An old checkpoint only makes a restart repeat more changes, so the imports continue.
+    private void saveCheckpoint(Importer importer, Path file) {
+        try {
+            importer.saveCheckpoint();
+            hasSaveFailed = false;
+        } catch (IOException e) {
+            if (!hasSaveFailed) {
+                Terminal.printDiagnostic("Cannot save the checkpoint; pass a writable --checkpoint: file=%s, cause=%s"
+                        .formatted(file, e));
+            }
+            hasSaveFailed = true;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.twinsite.tools.importer;
 import io.twinsite.model.Key;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,7 @@ final class ChangeQueue {
     /** Returns the number of queued keys. */
     synchronized int addChange(PendingImport change, long nowNanos) {
         Entry entry = entries.computeIfAbsent(change.key(), _ -> new Entry(nowNanos + delayNanos, change));
-        if (change.cas() > entry.change.cas()) {
-            entry.change = change;
-        }
+        entry.change = entry.change.mergeWith(change);
         return entries.size();
     }
 
@@ -39,6 +38,14 @@ final class ChangeQueue {
         return first == null || first.getValue().dueNanos > nowNanos
                 ? null
                 : entries.pollFirstEntry().getValue().change;
+    }
+
+    /** Returns the changes whose {@link PendingImport#round} is below {@code round}. */
+    synchronized List<PendingImport> listChangesBefore(long round) {
+        return entries.values().stream()
+                .map(entry -> entry.change)
+                .filter(change -> change.round() < round)
+                .toList();
     }
 
     synchronized int getSize() {

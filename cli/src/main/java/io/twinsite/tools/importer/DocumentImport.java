@@ -43,8 +43,9 @@ record DocumentImport(KvClient client, PendingImport change, boolean rewritesBod
     }
 
     void start() {
-        if (!rewritesBody && !change.needsLookup()) {
-            rewriteDocument(change.version(), change.cas(), null);
+        VersionJson version = change.version();
+        if (!rewritesBody && version != null) {
+            rewriteDocument(version, change.cas(), null);
         } else {
             var request = KvRequest.ofLookupIn(change.key(), rewritesBody ? FULL_LOOKUP : METADATA_LOOKUP);
             client.submitRequest(request, TIMEOUT, this::handleLookup);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -40,7 +41,7 @@ final class FeedFollower implements AutoCloseable {
     private final ClusterFile cluster;
     private final ImporterSettings settings;
     private final Supplier<ClusterMap> clusterMap;
-    private final Consumer<PendingImport> consumer;
+    private final Consumer<ChangeJson> consumer;
     private final Map<Integer, String> cursors = new ConcurrentHashMap<>();
     private final Map<Assignment, FeedStream> streams = new HashMap<>();
     private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
@@ -57,17 +58,20 @@ final class FeedFollower implements AutoCloseable {
         }
     }
 
-    /** {@code consumer} is called on several threads, and may block to slow the feed down. */
+    /** {@code consumer} is called on several threads, and may block to slow the feed down. {@code startCursors} is null on a first start. */
     FeedFollower(
             ClusterFile cluster,
             ImporterSettings settings,
+            @Nullable Map<Integer, String> startCursors,
             Supplier<ClusterMap> clusterMap,
-            Consumer<PendingImport> consumer) {
+            Consumer<ChangeJson> consumer) {
         this.cluster = cluster;
         this.settings = settings;
         this.clusterMap = clusterMap;
         this.consumer = consumer;
-        if (settings.startsAtEnd()) {
+        if (startCursors != null) {
+            cursors.putAll(startCursors);
+        } else if (settings.startsAtEnd()) {
             fetchEndCursors();
         }
         supervisionTask =
@@ -76,6 +80,11 @@ final class FeedFollower implements AutoCloseable {
 
     Future<?> getSupervisionTask() {
         return supervisionTask;
+    }
+
+    /** Returns cursors up to which the consumer has received every change. */
+    Map<Integer, String> copyCursors() {
+        return new TreeMap<>(cursors);
     }
 
     /** Returns and forgets the reason why a response last ended. */
@@ -154,7 +163,7 @@ final class FeedFollower implements AutoCloseable {
         try {
             client.streamJsonLines(request, ChangeJson.class, change -> {
                 if (change.kind() != ChangeJson.Kind.LOST) {
-                    consumer.accept(PendingImport.fromChange(change));
+                    consumer.accept(change);
                 }
                 cursors.put(change.partition(), change.cursor());
             });

@@ -4,16 +4,26 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.kv.KvClient;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Imports the changes of one site until it is closed. A failed import is repeated. */
 public final class Importer implements AutoCloseable {
@@ -36,6 +46,17 @@ public final class Importer implements AutoCloseable {
      */
     public record Statistics(long changeCount, long importCount, long failureCount, long pendingCount) {}
 
+    /** Equal only to itself, because one change can be in flight twice. */
+    private static final class Attempt {
+        final PendingImport change;
+        final long startNanos;
+
+        Attempt(PendingImport change, long startNanos) {
+            this.change = change;
+            this.startNanos = startNanos;
+        }
+    }
+
     private final ImporterSettings settings;
     private final EventLoopGroup eventLoops = KvClient.createEventLoops(1);
     private final KvClient client;
@@ -46,24 +67,52 @@ public final class Importer implements AutoCloseable {
     private final LongAdder importCount = new LongAdder();
     private final LongAdder failureCount = new LongAdder();
     private final AtomicInteger unansweredCount = new AtomicInteger();
+    private final @Nullable Path checkpointFile;
+    private final boolean startedAtEnd;
 
-    /** The start time of each active import by its ID, oldest first. */
-    private final LinkedHashMap<Long, Long> activeImports = new LinkedHashMap<>();
+    /** The unanswered imports, oldest first. Only the event loop uses them. */
+    private final LinkedHashSet<Attempt> activeImports = new LinkedHashSet<>();
 
-    private long nextImportId;
+    private final Set<Attempt> deferredImports = new HashSet<>();
+
+    /** The cursors at the start of {@link #round}. */
+    private Map<Integer, String> roundCursors;
+
+    private final AtomicLong round = new AtomicLong();
+    private @Nullable Checkpoint savedCheckpoint;
     private long lastTickNanos = System.nanoTime();
 
+    /** Starts an importer that has no checkpoint. */
     public Importer(ClusterFile cluster, ImporterSettings settings) {
+        this(cluster, settings, null);
+    }
+
+    /** Resumes from {@code checkpointFile} if it exists. */
+    public Importer(ClusterFile cluster, ImporterSettings settings, @Nullable Path checkpointFile) {
+        Checkpoint checkpoint = checkpointFile == null
+                ? null
+                : Checkpoint.readFile(checkpointFile, settings).orElse(null);
         this.settings = settings;
+        this.checkpointFile = checkpointFile;
+        this.startedAtEnd = checkpoint == null ? settings.startsAtEnd() : checkpoint.startedAtEnd();
         this.queue = new ChangeQueue(settings.delay());
+        if (checkpoint != null) {
+            checkpoint.listPendingImports().forEach(change -> queue.addChange(change, System.nanoTime()));
+        }
         this.client = KvClient.connect(eventLoops.next(), cluster, settings.site());
         try {
-            this.feed = new FeedFollower(cluster, settings, client::getClusterMap, this::enqueueChange);
+            this.feed = new FeedFollower(
+                    cluster,
+                    settings,
+                    checkpoint == null ? null : checkpoint.cursors(),
+                    client::getClusterMap,
+                    this::enqueueChange);
         } catch (RuntimeException e) {
             client.close();
             KvClient.shutDownEventLoops(eventLoops);
             throw e;
         }
+        this.roundCursors = startRound();
         this.importTask = eventLoops.scheduleWithFixedDelay(this::startDueImports, 0, TICK_MILLIS, MILLISECONDS);
     }
 
@@ -81,6 +130,24 @@ public final class Importer implements AutoCloseable {
                 (long) queue.getSize() + unansweredCount.get());
     }
 
+    /**
+     * Saves the cursors of the previous call, or of the start, with the few keys before them that are still pending. Only one
+     * thread may call it.
+     */
+    public void saveCheckpoint() throws IOException {
+        long savedRound = round.get();
+        // Only the event loop moves a change between the queue and the attempts, so it sees each in one of them.
+        List<PendingImport> pendingImports = CompletableFuture.supplyAsync(
+                        () -> listPendingImports(savedRound), eventLoops)
+                .join();
+        var checkpoint = new Checkpoint(settings.site(), startedAtEnd, roundCursors, pendingImports);
+        roundCursors = startRound();
+        if (checkpointFile != null && !checkpoint.equals(savedCheckpoint)) {
+            checkpoint.writeFile(checkpointFile);
+            savedCheckpoint = checkpoint;
+        }
+    }
+
     /** Returns and forgets the reason why the change feed was last interrupted. */
     public Optional<String> pollFeedFailure() {
         return feed.pollFailure();
@@ -93,7 +160,23 @@ public final class Importer implements AutoCloseable {
         KvClient.shutDownEventLoops(eventLoops);
     }
 
-    private void enqueueChange(PendingImport change) {
+    // Invariant: every change up to the returned cursors was queued with a lower round than the new one.
+    private Map<Integer, String> startRound() {
+        Map<Integer, String> cursors = feed.copyCursors();
+        round.incrementAndGet();
+        return cursors;
+    }
+
+    private List<PendingImport> listPendingImports(long endRound) {
+        Stream<PendingImport> unanswered = Stream.concat(activeImports.stream(), deferredImports.stream())
+                .map(attempt -> attempt.change)
+                .filter(change -> change.round() < endRound);
+        return Stream.concat(queue.listChangesBefore(endRound).stream(), unanswered)
+                .toList();
+    }
+
+    private void enqueueChange(ChangeJson line) {
+        var change = PendingImport.fromChange(line, round.get());
         changeCount.increment();
         for (int size = queue.addChange(change, System.nanoTime()); size > MAX_QUEUED_KEYS; size = queue.getSize()) {
             Polling.sleep(BACKPRESSURE_DELAY);
@@ -102,9 +185,8 @@ public final class Importer implements AutoCloseable {
 
     private void startDueImports() {
         long nowNanos = System.nanoTime();
-        while (!activeImports.isEmpty()
-                && nowNanos - activeImports.firstEntry().getValue() > DEFERRAL_THRESHOLD_NANOS) {
-            activeImports.pollFirstEntry();
+        while (!activeImports.isEmpty() && nowNanos - activeImports.getFirst().startNanos > DEFERRAL_THRESHOLD_NANOS) {
+            deferredImports.add(activeImports.removeFirst());
         }
         long maxActiveCount =
                 Math.min(MAX_ACTIVE_IMPORTS, activeImports.size() + computeStartLimit(nowNanos - lastTickNanos));
@@ -114,11 +196,10 @@ public final class Importer implements AutoCloseable {
             if (change == null) {
                 return;
             }
-            long importId = nextImportId++;
-            activeImports.put(importId, nowNanos);
+            var attempt = new Attempt(change, nowNanos);
+            activeImports.add(attempt);
             unansweredCount.incrementAndGet();
-            new DocumentImport(
-                            client, change, settings.rewritesBody(), result -> finishImport(importId, change, result))
+            new DocumentImport(client, change, settings.rewritesBody(), result -> finishImport(attempt, result))
                     .start();
         }
     }
@@ -130,16 +211,18 @@ public final class Importer implements AutoCloseable {
         return MIN_STARTS_PER_TICK + (long) (queueFraction * queue.getSize());
     }
 
-    private void finishImport(long importId, PendingImport change, DocumentImport.Result result) {
+    private void finishImport(Attempt attempt, DocumentImport.Result result) {
         if (result == DocumentImport.Result.IMPORTED) {
             importCount.increment();
         } else if (result == DocumentImport.Result.FAILED) {
             failureCount.increment();
-            queue.addChange(change.withLookup(), System.nanoTime());
+            queue.addChange(attempt.change.withLookup(), System.nanoTime());
         } else if (result == DocumentImport.Result.CHANGED) {
-            queue.addChange(change.withLookup(), System.nanoTime());
+            queue.addChange(attempt.change.withLookup(), System.nanoTime());
         }
-        activeImports.remove(importId);
+        if (!activeImports.remove(attempt)) {
+            deferredImports.remove(attempt);
+        }
         unansweredCount.decrementAndGet();
     }
 }

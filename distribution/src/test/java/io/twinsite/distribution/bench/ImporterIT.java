@@ -1,7 +1,9 @@
 package io.twinsite.distribution.bench;
 
 import static io.twinsite.distribution.bench.BenchRuns.runBench;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
@@ -15,12 +17,16 @@ import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.importer.Importer;
 import io.twinsite.tools.importer.ImporterSettings;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class ImporterIT {
     @RegisterExtension
@@ -53,6 +59,33 @@ class ImporterIT {
 
         assertThat(keys.stream().map(key -> fetchMetadata("west", key))).isEqualTo(expected);
         assertThat(fetchMetadata("east", "pallet-0").attributes()).isEmpty();
+    }
+
+    @Test
+    void resumesFromCheckpointWithItsPendingKeysAndLaterChangesOnly(@TempDir Path directory) {
+        Path file = directory.resolve("checkpoint.json");
+        CLUSTER.putDocument("west", "before-start", "{}");
+        try (var importer = startCheckpointedImporter(file, Duration.ofHours(1))) {
+            CLUSTER.putDocument("west", "pending", "{}");
+            Conditions.waitUntilAsserted(
+                    () -> assertThat(importer.getStatistics().pendingCount()).isOne());
+            CLUSTER.putDocument("west", "pending", "{}");
+            Conditions.waitUntilAsserted(
+                    () -> assertThat(importer.getStatistics().changeCount()).isEqualTo(2));
+            Conditions.waitUntilAsserted(() -> {
+                assertThatCode(importer::saveCheckpoint).doesNotThrowAnyException();
+                assertThat(file).content().contains(Base64.getEncoder().encodeToString("pending".getBytes(UTF_8)));
+            });
+        }
+        CLUSTER.putDocument("west", "while-stopped", "{}");
+        CLUSTER.waitForDocument("east", "while-stopped", "{}");
+
+        try (var importer = startCheckpointedImporter(file, Duration.ZERO)) {
+            List.of("pending", "while-stopped").forEach(ImporterIT::waitUntilImported);
+
+            assertThat(importer.getStatistics().changeCount()).isOne();
+            assertThat(fetchMetadata("west", "before-start").attributes()).isEmpty();
+        }
     }
 
     @Test
@@ -123,6 +156,11 @@ class ImporterIT {
         return new Importer(
                 CLUSTER.getClusterFile(),
                 new ImporterSettings("west", share, startsAtEnd, false, ImporterSettings.DEFAULT_DELAY));
+    }
+
+    private static Importer startCheckpointedImporter(Path file, Duration delay) {
+        return new Importer(
+                CLUSTER.getClusterFile(), new ImporterSettings("west", Share.WHOLE, true, false, delay), file);
     }
 
     private static void runWithImporter(Runnable action) throws IOException {

@@ -12,6 +12,7 @@ import io.twinsite.protocol.config.ByteSize;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.tools.Share;
+import io.twinsite.tools.importer.ImporterSettings;
 import io.twinsite.tools.terminal.CommandLines;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,6 +96,12 @@ public final class BenchOptions {
 
     @Option(names = "--no-importers", description = "Run no importers.")
     boolean omitsImporters;
+
+    @Option(
+            names = "--import-delay",
+            paramLabel = "DURATION",
+            description = "The importers' --delay, within which the changes to a key share one import (default: 1s).")
+    Duration importDelay = ImporterSettings.DEFAULT_DELAY;
 
     @Option(names = "--ignore-service-level", description = "Do not fail because of latency, lag or failed requests.")
     boolean ignoresServiceLevel;

@@ -13,7 +13,6 @@ import io.twinsite.model.Site;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
-import io.twinsite.tools.importer.ImporterSettings;
 import io.twinsite.tools.terminal.Terminal;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,7 +47,7 @@ final class StandardScenario implements Scenario {
 
     static void startImporters(ScenarioRun run) {
         if (!run.getOptions().omitsImporters && run.getOptions().mix != Mix.UPSERT) {
-            run.startImporters(/* rewritesBody= */ false, ImporterSettings.DEFAULT_DELAY);
+            run.startImporters(/* rewritesBody= */ false, run.getOptions().importDelay);
         }
     }
 
