@@ -72,7 +72,8 @@ final class ImporterCommand implements Runnable {
                 : clusterOptions
                         .resolveStateDirectory("importers")
                         .resolve("%s-%d-of-%d.json".formatted(site, importerIndex, importerCount));
-        try (var importer = new Importer(clusterOptions.readClusterFile().rotateNodes(importerIndex, importerCount), settings, file)) {
+        try (var importer = new Importer(
+                clusterOptions.readClusterFile().rotateNodes(importerIndex, importerCount), settings, file)) {
             Importer.Statistics previous = null;
             while (true) {
                 Importer.Statistics current = importer.getStatistics();

@@ -5,9 +5,15 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The newest unprocessed change of each key, in the order in which the keys first changed. Thread-safe. */
+/**
+ * The newest unprocessed change of each key, in the order in which the keys first changed. Any thread may add changes and
+ * read the size, and one thread takes them. There is no lock, so a preempted producer never stops the imports.
+ */
 final class ChangeQueue {
     private static final class Entry {
         final long dueNanos;
@@ -20,35 +26,52 @@ final class ChangeQueue {
     }
 
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>();
+    private final Queue<Entry> arrivals = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger size = new AtomicInteger();
     private final long delayNanos;
 
     ChangeQueue(Duration delay) {
         this.delayNanos = delay.toNanos();
     }
 
-    /** Returns the number of queued keys. */
-    synchronized int addChange(PendingImport change, long nowNanos) {
-        Entry entry = entries.computeIfAbsent(change.key(), _ -> new Entry(nowNanos + delayNanos, change));
-        entry.change = entry.change.mergeWith(change);
-        return entries.size();
+    void addChange(PendingImport change, long nowNanos) {
+        size.incrementAndGet();
+        arrivals.add(new Entry(nowNanos + delayNanos, change));
     }
 
-    synchronized @Nullable PendingImport pollDueChange(long nowNanos) {
+    /** Makes the added changes available to {@link #pollDueChange}, and merges those that have the same key. */
+    void mergeArrivals() {
+        // The bound keeps fast producers from holding the consumer here.
+        for (int remainingCount = size.get(); remainingCount > 0 && !arrivals.isEmpty(); remainingCount--) {
+            Entry arrival = arrivals.remove();
+            Entry entry = entries.putIfAbsent(arrival.change.key(), arrival);
+            if (entry != null) {
+                entry.change = entry.change.mergeWith(arrival.change);
+                size.decrementAndGet();
+            }
+        }
+    }
+
+    @Nullable
+    PendingImport pollDueChange(long nowNanos) {
         Map.Entry<Key, Entry> first = entries.firstEntry();
-        return first == null || first.getValue().dueNanos > nowNanos
-                ? null
-                : entries.pollFirstEntry().getValue().change;
+        if (first == null || first.getValue().dueNanos > nowNanos) {
+            return null;
+        }
+        size.decrementAndGet();
+        return entries.pollFirstEntry().getValue().change;
     }
 
     /** Returns the changes whose {@link PendingImport#round} is below {@code round}. */
-    synchronized List<PendingImport> listChangesBefore(long round) {
+    List<PendingImport> listChangesBefore(long round) {
+        mergeArrivals();
         return entries.values().stream()
                 .map(entry -> entry.change)
                 .filter(change -> change.round() < round)
                 .toList();
     }
 
-    synchronized int getSize() {
-        return entries.size();
+    int getSize() {
+        return size.get();
     }
 }

@@ -1,5 +1,7 @@
 package io.twinsite.tools.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.protocol.kv.KvFrame;
@@ -76,8 +78,9 @@ record DocumentImport(KvClient client, PendingImport change, boolean rewritesBod
         client.submitRequest(KvRequest.ofMutateIn(change.key(), specs, cas), TIMEOUT, this::reportResult);
     }
 
+    /** Returns what {@link ApiJson#toBytes} would, which took a sixth of the event loop. */
     private static byte[] encodeVersion(VersionJson version) {
-        return ApiJson.toBytes(version);
+        return ("{\"timestamp\":\"" + version.timestamp() + "\",\"site\":\"" + version.site() + "\"}").getBytes(UTF_8);
     }
 
     private void reportResult(KvFrame response) {

@@ -178,12 +178,14 @@ public final class Importer implements AutoCloseable {
     private void enqueueChange(ChangeJson line) {
         var change = PendingImport.fromChange(line, round.get());
         changeCount.increment();
-        for (int size = queue.addChange(change, System.nanoTime()); size > MAX_QUEUED_KEYS; size = queue.getSize()) {
+        queue.addChange(change, System.nanoTime());
+        while (queue.getSize() > MAX_QUEUED_KEYS) {
             Polling.sleep(BACKPRESSURE_DELAY);
         }
     }
 
     private void startDueImports() {
+        queue.mergeArrivals();
         long nowNanos = System.nanoTime();
         while (!activeImports.isEmpty() && nowNanos - activeImports.getFirst().startNanos > DEFERRAL_THRESHOLD_NANOS) {
             deferredImports.add(activeImports.removeFirst());
