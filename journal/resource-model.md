@@ -32,6 +32,7 @@ Order among waiting users is not a budget's job: that belongs to `ShardScheduler
 | `shard/uncommitted/merge_scans` | 1/8 | 8 MiB |
 | `shard/uncommitted/lock_drains` | 1/4 | 16 MiB |
 | `shard/entry_fragments` | 1/32 | 16 MiB |
+| `shard/idle_entry_buffers` | 1/128 | 4 MiB |
 
 These equal the earlier constants. Not done yet:
 

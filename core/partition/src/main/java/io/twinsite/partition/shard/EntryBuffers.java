@@ -1,15 +1,19 @@
 package io.twinsite.partition.shard;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.scheduler.MemoryBudget;
 import java.util.ArrayDeque;
 
 /** The buffers in which one shard's leaders collect the effects of their open entries. */
 public final class EntryBuffers {
     private static final int INITIAL_BYTES = 4 << 10;
-    private static final int MAX_IDLE_BYTES = 4 << 20;
 
     private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
-    private int idleBytes;
+    private final MemoryBudget idleMemory;
+
+    EntryBuffers(MemoryBudget shardMemory) {
+        idleMemory = shardMemory.createChild("idle_entry_buffers", 128);
+    }
 
     /** Returns an empty buffer. */
     public ByteWriter takeBuffer() {
@@ -17,14 +21,14 @@ public final class EntryBuffers {
         if (buffer == null) {
             return new ByteWriter(INITIAL_BYTES);
         }
-        idleBytes -= buffer.getBuffer().length;
+        idleMemory.releaseBytes(buffer.getBuffer().length);
         return buffer;
     }
 
     public void releaseBuffer(ByteWriter buffer) {
         buffer.release();
-        if (buffer.getBuffer().length <= MAX_IDLE_BYTES - idleBytes) {
-            idleBytes += buffer.getBuffer().length;
+        if (buffer.getBuffer().length <= idleMemory.getLimitBytes() - idleMemory.getUsedBytes()) {
+            idleMemory.reserveBytes(buffer.getBuffer().length);
             idleBuffers.addLast(buffer);
         }
     }

@@ -40,7 +40,7 @@ public final class ShardContext {
     private final StoreCounters counters = new StoreCounters();
     private final LatencyHistogram drainTimes = new LatencyHistogram();
     private final ShardScheduler scheduler;
-    private final EntryBuffers entryBuffers = new EntryBuffers();
+    private final EntryBuffers entryBuffers;
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
     private final ArrayDeque<Runnable> roundActions = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
@@ -66,6 +66,7 @@ public final class ShardContext {
         this.scheduler = new ShardScheduler(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
         this.resourceLimits = new ResourceLimits(settings, storage);
+        this.entryBuffers = new EntryBuffers(resourceLimits.getMemory());
         this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());
         this.followerPriority = new FollowerPriority(clock);
