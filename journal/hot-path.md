@@ -108,7 +108,7 @@ Shard threads use whatever CPU time there is for smaller batches, so their CPU t
 |---|---|---|
 | Segment files are recycled, other files are deleted in steps, and background writes take smaller steps; frames and JSON lines reuse their buffers | Not measured apart, and across runs: 4.5 and 15.6 to 3.9–4.4 and 11.3–11.7. In the trace, discards above 2 ms fell from 472 to 4 ms. The buffers took allocation from 410 to 320 MB/s per node | Kept |
 | A follower applies a partition's entries every 60 ms | Three runs: p50 4.4 / 4.0 / 3.9 to 4.1 / 3.7 / 3.7; p99 11.7 / 11.3 / 11.5 to 10.2 / 9.3 / 9.3 | Kept. 130 ms gained no more |
-| A replicated write waits up to 20 ms for the partition's next entry | p99 10.2 / 9.3 / 9.3 to 10.0 / 10.2 / 9.9, and lag p99 73 instead of about 55 ms. We expected a quarter fewer entries to help | Dropped; `experiments/delayed-proposals` |
+| A replicated write waits up to 20 ms for the partition's next entry | p99 10.2 / 9.3 / 9.3 to 10.0 / 10.2 / 9.9, and lag p99 73 instead of about 55 ms. We expected a quarter fewer entries to help | Dropped; later part of [batching by load](load-batching.md) |
 | Imports wait in the same way | Then 9.9 / 9.5 / 9.9 | Dropped |
 | No pause between turns, against 0.25 and 0.45 ms | Two runs with the 0.3 ms generator, the first with a larger eden and the second without pinning: p50 1.9 / 2.0 against 2.5 / 2.8 and 3.0 / 3.3; p99 6.9 / 10.1 against 7.9 / 13.4 and 11.1 / 14.1 | The pause is removed, at the cost of more CPU time below saturation |
 | The feed polled every 12 or 60 instead of 25 ms; 0.9 ms between WAL commits; one turn per poll | No consistent change | Dropped |

@@ -20,7 +20,10 @@ public final class RoundSchedule {
     /** More deferred work than this would save nothing, and its round would delay the clients. */
     public static final int MAX_DEFERRED_BYTES = 256 << 10;
 
-    private static final long INTERVAL_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(400);
+    private static final long INTERVAL_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(250);
+
+    /** A few synchronous clients would lose more throughput by waiting than their larger rounds would save. */
+    private static final int MAX_UNPACED_OVERLAP_COUNT = 2;
 
     /** A write waits for about this many polls, on its leader and its follower. */
     private static final int POLLS_PER_ROUND = 4;
@@ -75,7 +78,8 @@ public final class RoundSchedule {
 
     /** Returns the present interval between the starts of two rounds. */
     public long getRoundIntervalNanos() {
-        return Math.min(MAX_ROUND_INTERVAL_NANOS, (long) (averageOverlapCount * INTERVAL_NANOS_PER_REQUEST));
+        double pacedCount = averageOverlapCount - MAX_UNPACED_OVERLAP_COUNT;
+        return Math.clamp((long) (pacedCount * INTERVAL_NANOS_PER_REQUEST), 0, MAX_ROUND_INTERVAL_NANOS);
     }
 
     /** Returns how long a host may let input collect between two polls. It is 0 unless requests overlap. */

@@ -26,10 +26,17 @@ class RoundScheduleTest {
     }
 
     @Test
-    void limitsRoundsAndDeferredWorkWhileRequestsOverlap() {
+    void neverDelaysThreeSynchronousClients() {
         runTurns(TURNS_PER_SECOND, 1, 2);
 
-        runTurns(TURNS_PER_SECOND, 1, 2);
+        assertThat(roundCount).isEqualTo(TURNS_PER_SECOND);
+    }
+
+    @Test
+    void limitsRoundsAndDeferredWorkWhileRequestsOverlap() {
+        runTurns(TURNS_PER_SECOND, 1, 12);
+
+        runTurns(TURNS_PER_SECOND, 1, 12);
 
         assertThat(roundCount).isEqualTo(TimeUnit.SECONDS.toNanos(1) / MAX_ROUND_INTERVAL_NANOS);
         assertThat(deferredRoundCount).isEqualTo(50);
@@ -37,7 +44,7 @@ class RoundScheduleTest {
 
     @Test
     void needsTurnOnlyWhileRequestWaits() {
-        runTurns(TURNS_PER_SECOND, 1, 2);
+        runTurns(TURNS_PER_SECOND, 1, 12);
         runTurns(TURNS_PER_TICK / 2, 0, 0);
         assertThat(rounds.getNextRoundNanos()).isEqualTo(RoundSchedule.NEVER);
         runTurns(1, 1, 0);
