@@ -11,7 +11,7 @@ site's vector entry, the CAS and the local attributes. The import that follows n
 - **A put inherits the attributes.** Its entry and record carry a marker instead. The index entry's metadata location stays
   on the old record, and one tag says that the content record has the newer metadata. Followers need no state for that.
 - **An import with a CAS that sets the only attribute** writes a complete metadata record, which releases the old one.
-- **The state is not persisted.** The scrub and the compactor read every record anyway, and restore it. That also covers
+- **The state is not persisted** (until [index files](index-files.md)). The scrub and the compactor read every record anyway, and restore it. That also covers
   the data of earlier releases. The price: a restarted node reads as before, and less as its scrub advances, for an hour
   at 58 GiB.
 

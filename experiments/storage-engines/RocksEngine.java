@@ -3,7 +3,6 @@ import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.engine.KeyValueDocuments;
-import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.RocksConfiguration;
 import io.twinsite.storage.keyvalue.RocksStore;
 import java.nio.file.Path;
@@ -28,8 +27,8 @@ public final class RocksEngine implements StorageEngine {
     public RocksEngine(Path directory, EngineOptions options) {
         var configuration = new RocksConfiguration(options.cacheBytes());
         configuration.getDatabaseOptions().setAtomicFlush(true);
-        configuration.addFamily("metadata", KeySpace.DOCUMENT_METADATA);
-        configuration.addTieredFamily("content", KeySpace.DOCUMENT_CONTENT);
+        configuration.addFamily("metadata", KeyValueDocuments.METADATA_SPACE_ID);
+        configuration.addTieredFamily("content", KeyValueDocuments.CONTENT_SPACE_ID);
         store = new RocksStore(directory, configuration) {
             @Override
             protected void writeDurably(RocksDB target, WriteBatch batch, List<ColumnFamilyHandle> allFamilies)

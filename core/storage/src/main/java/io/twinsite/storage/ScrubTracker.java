@@ -11,6 +11,10 @@ import org.slf4j.LoggerFactory;
 
 /** Counts the steps of one scrub, and keeps its position and its unverified time across restarts. Thread-safe. */
 public final class ScrubTracker {
+    /** The time from one pass of the engine's files to the next: one day at the default flush interval. */
+    public static final int FLUSH_INTERVALS_PER_PASS = 8640;
+
+    private static final long BYTES_PER_SECOND = 16 << 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(ScrubTracker.class);
     private static final Pattern FILE_CONTENT =
             Pattern.compile("version=1 position=([0-9]{1,18}) unverified_seconds=([0-9]{1,9})");
@@ -42,6 +46,11 @@ public final class ScrubTracker {
             lastPassEndNanos -=
                     Duration.ofSeconds(Long.parseLong(content.group(2))).toNanos();
         }
+    }
+
+    /** Returns the time for which a scrub of the engine's files waits after reading {@code byteCount} bytes. */
+    public static long getReadNanos(long byteCount) {
+        return Duration.ofSeconds(byteCount).dividedBy(BYTES_PER_SECOND).toNanos();
     }
 
     /** Returns the file number at which the last run's pass stopped, or 0. Later calls return 0. */

@@ -110,7 +110,7 @@ class RangeRepairTest {
     void rewritesHeaderAndIndexFromMemory() {
         for (SimulatedNode node : eastNodes) {
             damageRecord(node, KeySpace.PARTITION_STATE, 0);
-            damageRecord(node, KeySpace.INDEX_JOURNAL, 0);
+            damageRecord(node, KeySpace.INDEX_BLOCKS, 0);
         }
         detectDamage(false);
         scenario.waitUntil(() -> cluster.findLeader(group).isPresent());

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps documents in the key-value store itself, metadata apart from content, keyed by scan position and key. */
 public final class KeyValueDocuments implements DocumentBackend.Documents {
+    // These documents have no index, and use two of its key spaces.
+    public static final int METADATA_SPACE_ID = KeySpace.INDEX_BLOCKS;
+    public static final int CONTENT_SPACE_ID = KeySpace.INDEX_SLICES;
+
     private static final int CONTENT_HEADER_BYTES = 32;
 
     private final BufferedTable metadataTable;
@@ -26,8 +30,8 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
 
     public KeyValueDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
         this(
-                new BufferedTable(new KeySpace(partition, KeySpace.DOCUMENT_METADATA), store, unflushedBytes),
-                new BufferedTable(new KeySpace(partition, KeySpace.DOCUMENT_CONTENT), store, unflushedBytes));
+                new BufferedTable(new KeySpace(partition, METADATA_SPACE_ID), store, unflushedBytes),
+                new BufferedTable(new KeySpace(partition, CONTENT_SPACE_ID), store, unflushedBytes));
     }
 
     private KeyValueDocuments(BufferedTable metadataTable, BufferedTable contentTable) {

@@ -137,6 +137,12 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         return disks.changeDisk();
     }
 
+    @Override
+    public SegmentDisk openIndexDisk() {
+        disks.indexDisk().setWaitListener(this::preemptTaskIfShallow);
+        return disks.indexDisk();
+    }
+
     /** Makes the scrub keep its progress in the real {@code file}. Call it before opening the engine. */
     public void setScrubProgressFile(Path file) {
         scrubProgressFile = file;

@@ -9,4 +9,9 @@ public final class MediaErrors {
         String message = String.valueOf(readFailure.getMessage());
         return message.contains("Input/output error") || message.contains("Bad message");
     }
+
+    /** Also recognizes EUCLEAN, with which a damaged inode fails to open. Other errors say nothing about the file. */
+    public static boolean isFileDamage(Exception failure) {
+        return isCauseOf(failure) || String.valueOf(failure.getMessage()).contains("Structure needs cleaning");
+    }
 }

@@ -85,7 +85,7 @@ final class BufferedRangeRepair implements RangeRepair, BufferedComponent {
         }
         // Every flush writes the header.
         addWrite(batch -> knownRanges.listRanges().forEach(range -> batch.deleteRange(range.fromKey(), range.toKey())));
-        if (lostRanges.stream().anyMatch(range -> KeySpace.getSpaceId(range.fromKey()) >= KeySpace.INDEX_SLICES)) {
+        if (lostRanges.stream().anyMatch(range -> KeySpace.getSpaceId(range.fromKey()) >= KeySpace.INDEX_BLOCKS)) {
             partition.getDocuments().rewriteIndex();
         }
         return null;

@@ -2,6 +2,8 @@ package io.twinsite.storage.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.RecordView;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,6 +54,25 @@ final class AttributeNames {
         encodedNames.add(Arrays.copyOfRange(buffer, fromOffset, toOffset));
         names.add(new String(encodedNames.getLast(), UTF_8));
         return FIRST_NAME_ID + names.size() - 1;
+    }
+
+    int getCount() {
+        return names.size();
+    }
+
+    /** Returns each name, after its length, in the order of the IDs. */
+    byte[] encodeNames() {
+        var writer = new ByteWriter();
+        encodedNames.forEach(writer::writeBytes);
+        return writer.toByteArray();
+    }
+
+    /** Adds the names of a result of {@link #encodeNames}, which starts with those that are already known. */
+    void decodeNames(byte[] encoding) {
+        for (var reader = new ByteReader(encoding); reader.hasRemaining(); ) {
+            byte[] name = reader.readBytes();
+            getOrAssignId(name, 0, name.length);
+        }
     }
 
     boolean isIdOfName(int nameId, String name) {

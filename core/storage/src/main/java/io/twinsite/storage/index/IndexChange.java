@@ -1,7 +1,6 @@
 package io.twinsite.storage.index;
 
 import io.twinsite.storage.segment.Location;
-import java.nio.ByteBuffer;
 
 /** The mutable counterpart of {@link IndexEntry}, which lets writes, compaction and recovery allocate nothing. */
 final class IndexChange {
@@ -12,7 +11,7 @@ final class IndexChange {
     long contentLocation;
     boolean inheritsAttributes;
 
-    /** Sets the persisted fields, and makes the version state unknown. */
+    /** Sets the key and the locations, and makes the version state unknown. */
     IndexChange setEntry(long newPosition, long newFingerprint, long newMetadataLocation, long taggedLocation) {
         position = newPosition;
         fingerprint = newFingerprint;
@@ -21,17 +20,6 @@ final class IndexChange {
         inheritsAttributes = Location.hasTag(taggedLocation);
         versionState.clear();
         return this;
-    }
-
-    IndexChange readFrom(ByteBuffer buffer) {
-        return setEntry(Integer.toUnsignedLong(buffer.getInt()), buffer.getLong(), buffer.getLong(), buffer.getLong());
-    }
-
-    void writeTo(ByteBuffer buffer) {
-        buffer.putInt((int) position)
-                .putLong(fingerprint)
-                .putLong(metadataLocation)
-                .putLong(getTaggedLocation());
     }
 
     long getTaggedLocation() {

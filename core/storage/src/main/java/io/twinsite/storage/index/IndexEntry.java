@@ -18,17 +18,17 @@ import java.util.function.LongConsumer;
  */
 public record IndexEntry(
         long position, long fingerprint, long metadataLocation, long contentLocation, boolean inheritsAttributes) {
-    /** The persisted size. */
+    /** The size without the {@link VersionState}. */
     public static final int BYTES = 28;
 
-    /** In memory, the {@link VersionState} follows. */
+    /** In a slot, the {@link VersionState} follows. */
     static final int SLOT_BYTES = BYTES + VersionState.BYTES;
 
     private static final int FINGERPRINT_OFFSET = 4;
     private static final int METADATA_LOCATION_OFFSET = 12;
     private static final int CONTENT_LOCATION_OFFSET = 20;
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     static IndexEntry readSlot(MemorySegment slots, long slot) {
         return new IndexEntry(
@@ -90,15 +90,11 @@ public record IndexEntry(
         return contentLocation == Location.NONE;
     }
 
-    /** Reports each distinct record that the entry refers to. */
-    void forEachLocation(LongConsumer consumer) {
-        forEachLocation(metadataLocation, contentLocation, consumer);
-    }
-
     static boolean hasSeparateContent(long metadataLocation, long contentLocation) {
         return contentLocation != metadataLocation && contentLocation != Location.NONE;
     }
 
+    /** Reports each distinct record that an entry refers to. */
     static void forEachLocation(long metadataLocation, long contentLocation, LongConsumer consumer) {
         if (metadataLocation != Location.NONE) {
             consumer.accept(metadataLocation);

@@ -1,192 +1,239 @@
 package io.twinsite.storage.index;
 
-import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.keyvalue.KeyValueStore;
-import java.nio.ByteBuffer;
+import io.twinsite.storage.migration.RocksIndexRows;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 
 /**
- * Persists one partition's index as a checkpoint of each slice plus numbered chunks of changed entries, one per flush.
+ * Persists one partition's index as a sequence of {@link IndexBlock}s. Their checkpoints cycle through the slices, at the
+ * rate that the {@link IndexFlusher} sets, and a block is dropped once every slice has a newer checkpoint.
  *
- * <p>The slice with the oldest checkpoint is rewritten after as many changes as it has entries. A change therefore
- * writes two entries on average, and the chunks that recovery replays are about as large as the index.
+ * <p>A slice without a checkpoint starts empty, or from the {@link RocksIndexRows} of an earlier release. The first cycle
+ * therefore converts those, and a crash at any point leaves a complete index.
  */
 final class IndexJournal {
-    private static final int MIN_CHANGES_PER_CHECKPOINT = 256;
-    private static final int INITIAL_CHUNK_BYTES = 16 * IndexEntry.BYTES;
+    private static final IndexChange ABSENT = new IndexChange();
 
-    // A new buffer for each flush would survive young collections, and fill the old generation. Only a large one that
-    // the last chunk hardly used is released.
-    private static final int MAX_IDLE_CHUNK_BYTES = 32 << 10;
-    private static final int MIN_CHUNK_USE_DIVISOR = 8;
+    private final KeySpace rowSpace;
+    private final IndexSlice[] slices;
+    private final AttributeNames names;
+    private final IndexBuffer changes = new IndexBuffer();
+    private final ArrayDeque<IndexBlock> blocks = new ArrayDeque<>();
 
-    private final KeySpace checkpointSpace;
-    private final KeySpace chunkSpace;
+    /** Per slice, the block with its checkpoint, or else the first block. */
+    private final long[] requiredBlockNumbers = new long[IndexSlice.COUNT];
 
-    /** Per slice, the chunk that was open at its checkpoint. Replaying that whole chunk is idempotent. */
-    private final long[] checkpointChunkNumbers = new long[IndexSlice.COUNT];
+    /** The blocks that {@link #clear} has dropped since the last freeze. */
+    private final List<IndexBlock> clearedBlocks = new ArrayList<>();
 
-    private final List<Consumer<KeyValueStore.Batch>> pendingWrites = new ArrayList<>();
-    private ByteBuffer openChunk = ByteBuffer.allocate(INITIAL_CHUNK_BYTES);
-    private long firstChunkNumber = 1;
-    private long openChunkNumber = 1;
-    private int changesUntilCheckpoint = MIN_CHANGES_PER_CHECKPOINT;
+    private long nextBlockNumber = 1;
+    private int nextSliceIndex;
+    private int persistedNameCount;
+    private long entryCount;
+    private long changeCount;
 
-    IndexJournal(int partition) {
-        checkpointSpace = new KeySpace(partition, KeySpace.INDEX_SLICES);
-        chunkSpace = new KeySpace(partition, KeySpace.INDEX_JOURNAL);
+    /** Negative until the first freeze. */
+    private double dueSliceCount = -1;
+
+    private boolean hasMigrationRows;
+    private boolean areMigrationRowsObsolete;
+    private boolean isRowRewriteDue;
+
+    IndexJournal(int partition, IndexSlice[] slices, AttributeNames names) {
+        this.rowSpace = new KeySpace(partition, KeySpace.INDEX_BLOCKS);
+        this.slices = slices;
+        this.names = names;
+        Arrays.fill(requiredBlockNumbers, nextBlockNumber);
     }
 
     /**
-     * Fills the empty {@code slices} with the index as of the last flush.
+     * Fills the empty slices with the index as of the last flush.
      *
-     * @throws DamagedPartitionException if a row is unreadable, malformed or missing from its sequence
+     * @throws io.twinsite.storage.DamagedPartitionException if a row or a block is missing or damaged beyond repair
      */
-    void recoverSlices(KeyValueReader store, IndexSlice[] slices) {
-        var change = new IndexChange();
-        readValues(store, checkpointSpace, (checkpoint, sliceIndex) -> {
-            // The slices get their first checkpoints in ascending order.
-            verifyRow(
-                    checkpoint.remaining() % IndexEntry.BYTES == Long.BYTES
-                            && (sliceIndex == 0
-                                    || (sliceIndex < slices.length
-                                            && checkpointChunkNumbers[(int) sliceIndex - 1] > 0)),
-                    checkpointSpace,
-                    sliceIndex);
-            IndexSlice slice = slices[(int) sliceIndex];
-            checkpointChunkNumbers[(int) sliceIndex] = checkpoint.getLong();
-            slice.reserveEntries(checkpoint.remaining() / IndexEntry.BYTES);
-            while (checkpoint.hasRemaining()) {
-                slice.applyChange(change.readFrom(checkpoint));
+    void recoverSlices(KeyValueReader store, IndexFiles files) {
+        var loader = new IndexLoader(rowSpace, slices, names);
+        List<IndexBlock> storedBlocks = loader.readRows(store);
+        hasMigrationRows = loader.loadSlices(storedBlocks, store, files);
+        if (!storedBlocks.isEmpty()) {
+            Arrays.fill(requiredBlockNumbers, storedBlocks.getFirst().number());
+        }
+        for (IndexBlock block : storedBlocks) {
+            addBlock(block, files);
+            for (int index = 0; index < block.sliceCount(); index++) {
+                requiredBlockNumbers[block.getSliceIndex(index)] = block.number();
             }
-        });
-        readValues(store, chunkSpace, (chunk, chunkNumber) -> {
-            boolean isFirst = firstChunkNumber == openChunkNumber;
-            verifyRow(
-                    chunk.remaining() % IndexEntry.BYTES == 0 && (isFirst || chunkNumber == openChunkNumber),
-                    chunkSpace,
-                    chunkNumber);
-            if (isFirst) {
-                firstChunkNumber = chunkNumber;
-            }
-            openChunkNumber = chunkNumber + 1;
-            // The count is not persisted. Restarting it would let frequent restarts postpone every checkpoint.
-            changesUntilCheckpoint = 1;
-            while (chunk.hasRemaining()) {
-                int sliceIndex = IndexSlice.getSliceIndex(change.readFrom(chunk).position);
-                if (chunkNumber >= checkpointChunkNumbers[sliceIndex]) {
-                    slices[sliceIndex].applyChange(change);
-                }
-            }
-        });
-        for (long chunkNumber : checkpointChunkNumbers) {
-            verifyRow(
-                    chunkNumber == 0 || (chunkNumber >= firstChunkNumber && chunkNumber < openChunkNumber),
-                    chunkSpace,
-                    chunkNumber);
+        }
+        persistedNameCount = names.getCount();
+        entryCount = Arrays.stream(slices).mapToLong(IndexSlice::getEntryCount).sum();
+    }
+
+    /** Records that {@code change} replaces {@code previous}. An absent entry is a removal with zeros in all fields. */
+    void appendChange(IndexChange previous, IndexChange change, boolean isFirstAtPosition) {
+        if (!previous.isRemoval() || !change.isRemoval()) {
+            ChangeCodec.appendChange(changes, previous, change, previous.isRemoval() || !isFirstAtPosition);
+            entryCount += (previous.isRemoval() ? 1 : 0) - (change.isRemoval() ? 1 : 0);
+            changeCount++;
         }
     }
 
-    /** Records {@code change}, which was just applied to {@code slices}. */
-    void appendChange(IndexChange change, IndexSlice[] slices) {
-        if (!openChunk.hasRemaining()) {
-            openChunk = ByteBuffer.allocate(openChunk.capacity() * 2).put(openChunk.flip());
-        }
-        change.writeTo(openChunk);
-        if (--changesUntilCheckpoint == 0) {
-            int sliceIndex = findOldestCheckpoint();
-            if (checkpointChunkNumbers[sliceIndex] < openChunkNumber) {
-                checkpointSlice(sliceIndex, slices[sliceIndex]);
-            }
-            changesUntilCheckpoint = Math.max(MIN_CHANGES_PER_CHECKPOINT, slices[sliceIndex].getEntryCount());
-        }
+    long getEntryCount() {
+        return entryCount;
     }
 
-    void freezeChanges(List<FrozenChanges> flush) {
-        int chunkBytes = openChunk.position();
-        if (chunkBytes > 0) {
-            closeChunk();
+    /** Returns the number of changes since the previous call. */
+    long takeChangeCount() {
+        long count = changeCount;
+        changeCount = 0;
+        return count;
+    }
+
+    /** Returns the oldest file that recovery needs, or {@link Long#MAX_VALUE} if it needs none. */
+    long getOldestFileNumber() {
+        if (hasMigrationRows) {
+            return IndexFiles.MIGRATION_FILE_NUMBER;
         }
-        if (openChunk.capacity() > Math.max(MAX_IDLE_CHUNK_BYTES, (long) chunkBytes * MIN_CHUNK_USE_DIVISOR)) {
-            openChunk = ByteBuffer.allocate(INITIAL_CHUNK_BYTES);
+        return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().fileNumber();
+    }
+
+    /** Appends a block to the file of {@code flusher} if one is due, and adds the changes of the rows to {@code flush}. */
+    void freezeChanges(List<FrozenChanges> flush, IndexFlusher flusher) {
+        int sliceCount = takeDueSliceCount(flusher);
+        boolean hasNewBlock = sliceCount > 0 || changes.getSizeBytes() > 0;
+        if (hasNewBlock) {
+            appendBlock(sliceCount, flusher);
         }
-        pendingWrites.forEach(write -> flush.add(new FrozenChanges(write, () -> {})));
-        pendingWrites.clear();
+        changes.clear();
+        if (hasNewBlock || isRowRewriteDue || areMigrationRowsObsolete || !clearedBlocks.isEmpty()) {
+            flush.add(freezeRows(hasNewBlock, flusher.getFiles()));
+        }
     }
 
     void clear() {
-        pendingWrites.clear();
-        if (openChunkNumber > 1) {
-            for (KeySpace space : List.of(checkpointSpace, chunkSpace)) {
-                pendingWrites.add(batch -> batch.deleteRange(space.getStartKey(), space.getEndKey()));
-            }
+        clearedBlocks.addAll(blocks);
+        blocks.clear();
+        changes.clear();
+        // The other partitions' checkpoints free the files that these blocks share with them.
+        changeCount += entryCount * IndexFlusher.CHANGES_PER_CHECKPOINT_ENTRY;
+        entryCount = 0;
+        nextSliceIndex = 0;
+        persistedNameCount = 0;
+        Arrays.fill(requiredBlockNumbers, nextBlockNumber);
+        discardMigrationRows();
+    }
+
+    /** Makes the next flush replace the rows that the store may have lost. */
+    void rewriteRows() {
+        isRowRewriteDue = true;
+    }
+
+    void freeMemory() {
+        changes.freeMemory();
+    }
+
+    private int takeDueSliceCount(IndexFlusher flusher) {
+        if (hasMigrationRows && isRowRewriteDue) {
+            return IndexSlice.COUNT;
         }
-        Arrays.fill(checkpointChunkNumbers, 0);
-        openChunk.clear();
-        firstChunkNumber = openChunkNumber;
-    }
-
-    /** Replaces every stored row with a checkpoint of {@code slices}. */
-    void rewriteRows(IndexSlice[] slices) {
-        clear();
-        for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
-            checkpointSlice(sliceIndex, slices[sliceIndex]);
+        if (blocks.isEmpty() && !hasMigrationRows && changes.getSizeBytes() == 0) {
+            return 0;
         }
-        closeChunk();
-    }
-
-    private void closeChunk() {
-        byte[] chunk = new byte[openChunk.position()];
-        openChunk.get(0, chunk);
-        byte[] key = chunkSpace.createKey(openChunkNumber++);
-        pendingWrites.add(batch -> batch.putValue(key, chunk));
-        openChunk.clear();
-        long requiredChunkNumber = checkpointChunkNumbers[findOldestCheckpoint()];
-        while (firstChunkNumber < requiredChunkNumber) {
-            byte[] obsoleteKey = chunkSpace.createKey(firstChunkNumber++);
-            pendingWrites.add(batch -> batch.deleteValue(obsoleteKey));
+        int minSliceCount = Math.clamp(
+                flusher.getMinCheckpointEntryCount() * IndexSlice.COUNT / (entryCount + 1), 1, IndexSlice.COUNT);
+        if (dueSliceCount < 0) {
+            dueSliceCount = flusher.getInitialPhase(rowSpace.partition()) * minSliceCount;
         }
+        dueSliceCount += flusher.getCheckpointFraction() * IndexSlice.COUNT;
+        int sliceCount = dueSliceCount < minSliceCount ? 0 : Math.min(IndexSlice.COUNT, (int) dueSliceCount);
+        dueSliceCount -= sliceCount;
+        return sliceCount;
     }
 
-    private void checkpointSlice(int sliceIndex, IndexSlice slice) {
-        var checkpoint = ByteBuffer.allocate(Long.BYTES + slice.getEntryCount() * IndexEntry.BYTES);
-        checkpoint.putLong(openChunkNumber);
-        slice.copyEntries(checkpoint.array(), Long.BYTES);
-        pendingWrites.add(batch -> batch.putValue(checkpointSpace.createKey(sliceIndex), checkpoint.array()));
-        checkpointChunkNumbers[sliceIndex] = openChunkNumber;
-    }
-
-    private int findOldestCheckpoint() {
-        int oldestIndex = 0;
-        for (int sliceIndex = 1; sliceIndex < IndexSlice.COUNT; sliceIndex++) {
-            if (checkpointChunkNumbers[sliceIndex] < checkpointChunkNumbers[oldestIndex]) {
-                oldestIndex = sliceIndex;
-            }
+    private void appendBlock(int sliceCount, IndexFlusher flusher) {
+        IndexBuffer output = flusher.getOutput();
+        long offset = output.getSizeBytes();
+        // A checkpoint repeats the names, because it lets the earlier blocks be dropped.
+        byte[] encodedNames =
+                sliceCount > 0 || names.getCount() > persistedNameCount ? names.encodeNames() : new byte[0];
+        persistedNameCount = names.getCount();
+        output.appendInt(encodedNames.length);
+        output.appendBytes(encodedNames);
+        // A checkpoint of all slices includes every change.
+        if (sliceCount == IndexSlice.COUNT) {
+            changes.clear();
         }
-        return oldestIndex;
-    }
-
-    private static void verifyRow(boolean isValid, KeySpace space, long rowNumber) {
-        if (!isValid) {
-            throw new DamagedPartitionException(
-                    space.partition(),
-                    "the index has a malformed or missing row: partition=%d, spaceId=%d, nearRowNumber=%d"
-                            .formatted(space.partition(), space.spaceId(), rowNumber));
+        output.appendInt(Math.toIntExact(changes.getSizeBytes()));
+        output.appendRange(changes.getContent(), 0, changes.getSizeBytes());
+        for (int index = 0; index < sliceCount; index++) {
+            int sliceIndex = (nextSliceIndex + index) % IndexSlice.COUNT;
+            appendCheckpoint(slices[sliceIndex], output);
+            requiredBlockNumbers[sliceIndex] = nextBlockNumber;
         }
+        if (nextSliceIndex + sliceCount >= IndexSlice.COUNT) {
+            discardMigrationRows();
+        }
+        addBlock(
+                new IndexBlock(
+                        nextBlockNumber,
+                        requiredBlockNumbers[(nextSliceIndex + sliceCount) % IndexSlice.COUNT],
+                        nextSliceIndex,
+                        sliceCount,
+                        flusher.getOrAssignFileNumber(),
+                        offset,
+                        Math.toIntExact(output.getSizeBytes() - offset),
+                        IndexBlock.computeChecksum(output.getContent().asSlice(offset))),
+                flusher.getFiles());
     }
 
-    private static void readValues(KeyValueReader store, KeySpace space, ObjLongConsumer<ByteBuffer> consumer) {
-        try (var cursor = store.openCursor(space.getStartKey(), space.getEndKey())) {
-            for (var record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                consumer.accept(ByteBuffer.wrap(record.value()), KeySpace.getNumber(record.key()));
-            }
+    private static void appendCheckpoint(IndexSlice slice, IndexBuffer output) {
+        output.appendInt(slice.getEntryCount());
+        slice.forEachEntry(entry -> ChangeCodec.appendChange(output, ABSENT, entry, /* needsFingerprint= */ true));
+    }
+
+    private void addBlock(IndexBlock block, IndexFiles files) {
+        blocks.add(block);
+        files.retainBlock(block);
+        nextBlockNumber = block.number() + 1;
+        nextSliceIndex = block.getSliceIndex(block.sliceCount());
+    }
+
+    private void discardMigrationRows() {
+        areMigrationRowsObsolete |= hasMigrationRows;
+        hasMigrationRows = false;
+    }
+
+    private FrozenChanges freezeRows(boolean hasNewBlock, IndexFiles files) {
+        var droppedBlocks = new ArrayList<>(clearedBlocks);
+        while (!blocks.isEmpty()
+                && blocks.getFirst().number() < blocks.getLast().firstRequiredNumber()) {
+            droppedBlocks.add(blocks.removeFirst());
+        }
+        List<IndexBlock> newBlocks = hasNewBlock ? List.of(blocks.getLast()) : List.of();
+        List<IndexBlock> writtenBlocks = isRowRewriteDue ? List.copyOf(blocks) : newBlocks;
+        boolean deletesMigrationRows = areMigrationRowsObsolete;
+        clearedBlocks.clear();
+        isRowRewriteDue = false;
+        areMigrationRowsObsolete = false;
+        return new FrozenChanges(
+                batch -> writeRows(batch, writtenBlocks, droppedBlocks, deletesMigrationRows),
+                () -> droppedBlocks.forEach(files::releaseBlock));
+    }
+
+    private void writeRows(
+            KeyValueStore.Batch batch,
+            List<IndexBlock> writtenBlocks,
+            List<IndexBlock> droppedBlocks,
+            boolean deletesMigrationRows) {
+        writtenBlocks.forEach(block -> batch.putValue(rowSpace.createKey(block.number()), block.encodeRow()));
+        droppedBlocks.forEach(block -> batch.deleteValue(rowSpace.createKey(block.number())));
+        if (deletesMigrationRows) {
+            new RocksIndexRows(rowSpace.partition()).deleteRows(batch);
         }
     }
 }

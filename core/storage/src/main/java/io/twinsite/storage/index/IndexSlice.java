@@ -3,7 +3,6 @@ package io.twinsite.storage.index;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -78,6 +77,15 @@ final class IndexSlice {
                         + IndexEntry.readFingerprint(slots, slot + 3);
     }
 
+    /** Returns an arbitrary value from all cache lines of the table, which a sequential read loads fastest. */
+    long readAllSlots() {
+        long sum = 0;
+        for (int slot = 0; slot < slotCount; slot++) {
+            sum += IndexEntry.readPosition(slots, slot);
+        }
+        return sum;
+    }
+
     /** Inserts, replaces or removes the key of {@code change}. */
     void applyChange(IndexChange change) {
         applyChange(findSlot(change.position, change.fingerprint), change);
@@ -97,24 +105,29 @@ final class IndexSlice {
     }
 
     /** Returns {@link Location#NONE} unless {@code slot} has an entry at {@code position}. */
-    long getMetadataLocation(int slot, long position) {
-        return hasPosition(slot, position) ? IndexEntry.readMetadataLocation(slots, slot) : Location.NONE;
-    }
-
-    /** Returns {@link Location#NONE} unless {@code slot} has an entry at {@code position}. */
     long getContentLocation(int slot, long position) {
         return hasPosition(slot, position) ? IndexEntry.readContentLocation(slots, slot) : Location.NONE;
     }
 
-    /** Copies the entries in scan order. A slot starts in the format of {@link IndexChange#writeTo}. */
-    void copyEntries(byte[] target, int targetOffset) {
-        int offset = targetOffset;
-        for (int slot = 0; slot < slotCount; slot++) {
-            if (isOccupied(slot)) {
-                MemorySegment.copy(slots, ValueLayout.JAVA_BYTE, getOffset(slot), target, offset, IndexEntry.BYTES);
-                offset += IndexEntry.BYTES;
-            }
+    /** Returns whether no entry at {@code position} precedes {@code slot}. */
+    boolean isFirstAtPosition(int slot, long position) {
+        return slot == 0 || !hasPosition(slot - 1, position);
+    }
+
+    /**
+     * Inserts an entry that follows all others in scan order, without a search, and returns its slot.
+     *
+     * @param lastSlot the result of the previous call, or {@link #NO_SLOT} if the slice is empty
+     */
+    int appendEntry(int lastSlot, IndexChange entry) {
+        int slot = Math.max(lastSlot + 1, getHomeSlot(entry.position));
+        if (slot >= slotCount) {
+            applyChange(entry);
+            return findSlot(entry.position, entry.fingerprint);
         }
+        IndexEntry.writeSlot(slots, slot, entry);
+        entryCount++;
+        return slot;
     }
 
     /** Adds entries from {@code fromPosition} until {@code entries} has {@code minCount} and the position changes. */
@@ -130,10 +143,13 @@ final class IndexSlice {
         }
     }
 
-    void forEachEntry(Consumer<IndexEntry> consumer) {
+    /** Passes the entries in scan order, all in one object. */
+    void forEachEntry(Consumer<IndexChange> consumer) {
+        var entry = new IndexChange();
         for (int slot = 0; slot < slotCount; slot++) {
             if (isOccupied(slot)) {
-                consumer.accept(IndexEntry.readSlot(slots, slot));
+                IndexEntry.readSlot(slots, slot, entry);
+                consumer.accept(entry);
             }
         }
     }
@@ -242,7 +258,7 @@ final class IndexSlice {
     }
 
     // An exponential search, because a snapshot import inserts in position order and so builds one long run.
-    private int findLowerBound(long position) {
+    int findLowerBound(long position) {
         int slot = getHomeSlot(position);
         int step = 1;
         while (isBefore(slot + step - 1, position)) {

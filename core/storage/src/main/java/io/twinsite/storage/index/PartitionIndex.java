@@ -5,7 +5,6 @@ import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.ScanOrder;
-import io.twinsite.storage.engine.BufferedComponent;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.segment.Location;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One partition's index, which also keeps the segments' live byte counts. The shard thread and the background threads
  * share it through its monitor, which is never held during I/O.
  */
-public final class PartitionIndex implements IndexView, BufferedComponent, AutoCloseable {
+public final class PartitionIndex implements IndexView, AutoCloseable {
     /** A record whose attributes a write inherits stays live with its replaced body, so a larger one is read instead. */
     private static final int MAX_UNREAD_RECORD_BYTES = 4 << 10;
 
@@ -41,7 +40,11 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     /** The result of the latest lookup under the monitor. */
     private final IndexChange current = new IndexChange();
 
+    /** The entry that {@link #writeSlot} replaces. */
+    private final IndexChange replaced = new IndexChange();
+
     private volatile boolean isLost;
+    private boolean isLossCleared;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private long cacheLoadSink;
@@ -50,18 +53,19 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         this.segments = segments;
         this.recordRetainer = segments::retainRecord;
         this.recordReleaser = segments::releaseRecord;
-        this.journal = new IndexJournal(partition);
+        this.journal = new IndexJournal(partition, slices, attributeNames);
         Arrays.setAll(slices, _ -> new IndexSlice());
     }
 
     /** Loads the index as of the last flush, before any other call. */
-    public void recoverEntries(KeyValueReader store) {
+    public void recoverEntries(KeyValueReader store, IndexFiles files) {
         try {
-            journal.recoverSlices(store, slices);
+            journal.recoverSlices(store, files);
         } catch (DamagedPartitionException damage) {
             // A partial index may refer to records that are gone.
             Arrays.stream(slices).forEach(IndexSlice::clear);
             isLost = true;
+            files.addLostIndexCount(1);
             throw damage;
         }
         segments.recoverLiveRecords(consumer -> forEachLocation(Arrays.asList(slices), consumer));
@@ -72,9 +76,9 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return isLost;
     }
 
-    /** Persists the whole index again with the next flush. */
+    /** Makes the next flush replace the rows of the index that the store may have lost. */
     public synchronized void rewriteJournal() {
-        journal.rewriteRows(slices);
+        journal.rewriteRows();
     }
 
     public DamagedPositions getDamagedPositions() {
@@ -86,8 +90,11 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return tryReadEntryOfRecord(position, location);
     }
 
-    /** Caches the version state from {@code head}, the verified record at {@code location}, if that is live. */
-    public synchronized void restoreVersionState(long location, RecordView head) {
+    /**
+     * Takes the version state from {@code head}, the verified record at {@code location}, if that is live. Returns whether
+     * this changed the entry.
+     */
+    public synchronized boolean restoreVersionState(long location, RecordView head) {
         long position = ScanOrder.getPosition(head);
         if (tryReadEntryOfRecord(position, location)) {
             if (location == (current.inheritsAttributes ? current.contentLocation : current.metadataLocation)) {
@@ -96,8 +103,15 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
             if (location == current.metadataLocation) {
                 current.versionState.setNameId(attributeNames.getOrAssignId(head));
             }
-            getSlice(position).applyChange(current);
+            IndexSlice slice = getSlice(position);
+            int slot = slice.findSlot(position, current.fingerprint);
+            if (slice.tryReadSlot(slot, position, replaced)
+                    && !replaced.versionState.hasSameContent(current.versionState)) {
+                writeSlot(slot, current);
+                return true;
+            }
         }
+        return false;
     }
 
     /** See {@link DocumentTable#findCachedMetadata}. A record that may be damaged must be read, to start its repair. */
@@ -155,16 +169,17 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
 
     private void writeSlot(int slot, IndexChange change) {
         IndexSlice slice = getSlice(change.position);
-        long oldMetadataLocation = slice.getMetadataLocation(slot, change.position);
-        long oldContentLocation = slice.getContentLocation(slot, change.position);
+        if (!slice.tryReadSlot(slot, change.position, replaced)) {
+            replaced.setEntry(0, 0, Location.NONE, Location.NONE);
+        }
         for (Snapshot snapshot : snapshots) {
             snapshot.preserveSlice(IndexSlice.getSliceIndex(change.position));
         }
+        journal.appendChange(replaced, change, slice.isFirstAtPosition(slot, change.position));
         slice.applyChange(slot, change);
-        journal.appendChange(change, slices);
         // Retaining first keeps a segment that both entries refer to from appearing empty.
         IndexEntry.forEachLocation(change.metadataLocation, change.contentLocation, recordRetainer);
-        IndexEntry.forEachLocation(oldMetadataLocation, oldContentLocation, recordReleaser);
+        IndexEntry.forEachLocation(replaced.metadataLocation, replaced.contentLocation, recordReleaser);
     }
 
     /** Adds the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */
@@ -209,9 +224,29 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         return snapshots.getLast();
     }
 
-    @Override
-    public synchronized void freezeChanges(List<FrozenChanges> flush) {
-        journal.freezeChanges(flush);
+    synchronized long getEntryCount() {
+        return journal.getEntryCount();
+    }
+
+    /** See {@link IndexJournal#takeChangeCount}. */
+    synchronized long takeChangeCount() {
+        return journal.takeChangeCount();
+    }
+
+    /** See {@link IndexJournal#getOldestFileNumber}. */
+    synchronized long getOldestFileNumber() {
+        return journal.getOldestFileNumber();
+    }
+
+    /** Adds the changes since the previous call to {@code flush}, and to the file that {@code flusher} adds to it later. */
+    public synchronized void freezeChanges(List<FrozenChanges> flush, IndexFlusher flusher) {
+        if (!isLost) {
+            journal.freezeChanges(flush, flusher);
+        }
+        if (isLossCleared) {
+            isLossCleared = false;
+            flush.add(new FrozenChanges(_ -> {}, () -> flusher.getFiles().addLostIndexCount(-1)));
+        }
         if (!discardedSlices.isEmpty()) {
             flush.add(new FrozenChanges(_ -> releaseDiscardedRecords(), () -> {}));
         }
@@ -226,7 +261,6 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
         }
     }
 
-    @Override
     public synchronized void clear() {
         for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
             for (Snapshot snapshot : snapshots) {
@@ -237,6 +271,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
             slices[sliceIndex] = new IndexSlice();
         }
         journal.clear();
+        isLossCleared |= isLost;
         isLost = false;
     }
 
@@ -244,6 +279,7 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     public synchronized void close() {
         List.copyOf(snapshots).forEach(Snapshot::close);
         discardedSlices.forEach(IndexSlice::clear);
+        journal.freeMemory();
         Arrays.stream(slices).forEach(IndexSlice::clear);
     }
 
@@ -293,7 +329,8 @@ public final class PartitionIndex implements IndexView, BufferedComponent, AutoC
     }
 
     private static void forEachLocation(List<IndexSlice> sourceSlices, LongConsumer consumer) {
-        sourceSlices.forEach(slice -> slice.forEachEntry(entry -> entry.forEachLocation(consumer)));
+        sourceSlices.forEach(slice -> slice.forEachEntry(
+                entry -> IndexEntry.forEachLocation(entry.metadataLocation, entry.contentLocation, consumer)));
     }
 
     /** A point-in-time view that copies each slice just before its first change. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an index entry caches of a live document's metadata: its version, vector and CAS, and the {@link AttributeNames}
- * ID of its local attributes. Each of the two parts is exact or unknown. It is never persisted.
+ * ID of its local attributes. Each of the two parts is exact or unknown.
  */
 final class VersionState {
     static final int BYTES = 2 * Long.BYTES + Integer.BYTES;
@@ -28,13 +28,13 @@ final class VersionState {
     private static final long SPARE_MASK = SIGN_MASK | SPARE_BYTE_MASK;
 
     /** The sign bit means that the version is known. The spare byte is the counter of the CAS. */
-    private long eastWord;
+    long eastWord;
 
     /** The sign bit means that this entry is the version. The spare byte is the name ID. */
-    private long westWord;
+    long westWord;
 
     /** The unsigned number of ticks from the version to the CAS, which covers 78 hours. */
-    private int casTickCount;
+    int casTickCount;
 
     void clear() {
         eastWord = 0;
@@ -58,6 +58,10 @@ final class VersionState {
             westWord |= (document.getSite() == Site.WEST ? SIGN_MASK : 0) | west;
             casTickCount = (int) tickCount;
         }
+    }
+
+    boolean hasSameContent(VersionState other) {
+        return eastWord == other.eastWord && westWord == other.westWord && casTickCount == other.casTickCount;
     }
 
     int getNameId() {

@@ -12,10 +12,14 @@ import java.util.Arrays;
 public record KeySpace(int partition, int spaceId) {
     public static final int PARTITION_STATE = 16;
     public static final int MUTATIONS = 17;
-    public static final int DOCUMENT_METADATA = 18;
-    public static final int DOCUMENT_CONTENT = 19;
+    public static final int INDEX_BLOCKS = 19;
+
+    /** See {@link io.twinsite.storage.migration.RocksIndexRows}. */
     public static final int INDEX_SLICES = 20;
+
+    /** See {@link io.twinsite.storage.migration.RocksIndexRows}. */
     public static final int INDEX_JOURNAL = 21;
+
     public static final int FINGERPRINT_SEED = 22;
 
     /** The key spaces below this ID hold a partition's state. */

@@ -2,13 +2,14 @@ package io.twinsite.storage.keyvalue;
 
 import static io.twinsite.storage.disk.Disk.BLOCK_BYTES;
 import static io.twinsite.storage.disk.Disk.SECTOR_BYTES;
-import static io.twinsite.storage.keyvalue.ParityStripe.ROW_BYTES;
+import static io.twinsite.storage.disk.ParityStripe.ROW_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.twinsite.files.Directories;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.ParityStripe;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -32,7 +33,6 @@ record ProtectedFile(Path file) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProtectedFile.class);
     private static final String DIRECTORY_NAME = "parity";
     private static final String SUFFIX = ".parity";
-    private static final int ROWS_PER_STRIPE = 64;
 
     @FunctionalInterface
     private interface FileOperation {
@@ -213,7 +213,7 @@ record ProtectedFile(Path file) {
     }
 
     private int getStripeBytes() {
-        return isMirrored() ? ROW_BYTES : ROWS_PER_STRIPE * ROW_BYTES;
+        return isMirrored() ? ROW_BYTES : ParityStripe.STRIPE_BYTES;
     }
 
     private long getLastStripeIndex() {
@@ -225,9 +225,7 @@ record ProtectedFile(Path file) {
     }
 
     private long getParityBytes(long fileBytes) {
-        int tailBytes = (int) (fileBytes % getStripeBytes());
-        return getParityOffset(fileBytes / getStripeBytes())
-                + (tailBytes == 0 ? 0 : ParityStripe.getEncodedBytes(tailBytes));
+        return ParityStripe.getParityBytes(fileBytes, getStripeBytes());
     }
 
     private void runOperation(String description, FileOperation operation) {

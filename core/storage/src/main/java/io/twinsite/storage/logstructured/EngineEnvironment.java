@@ -18,6 +18,9 @@ public interface EngineEnvironment {
     /** Returns the directory of the partitions' {@linkplain io.twinsite.storage.ChangeLog recent changes}. */
     SegmentDisk openChangeDisk();
 
+    /** Returns the directory of the {@link io.twinsite.storage.index.IndexFiles}. */
+    SegmentDisk openIndexDisk();
+
     EngineClock getClock();
 
     /** Returns the tracker of the scrub of the segments. */

@@ -28,6 +28,9 @@ import java.util.random.RandomGenerator;
 final class FileEnvironment implements EngineEnvironment {
     private static final int QUEUE_CAPACITY = 8192;
 
+    /** A task of the start alternates between reading from the disk and computing. */
+    private static final int THREADS_PER_CPU = 2;
+
     private final Path directory;
     private final long cacheBytes;
     private final int partitionCount;
@@ -49,7 +52,7 @@ final class FileEnvironment implements EngineEnvironment {
 
     private RocksConfiguration createRocksConfiguration() {
         var configuration = new RocksConfiguration(cacheBytes);
-        configuration.addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL);
+        configuration.addTieredFamily("index", KeySpace.INDEX_BLOCKS, KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL);
         return configuration;
     }
 
@@ -61,6 +64,11 @@ final class FileEnvironment implements EngineEnvironment {
     @Override
     public SegmentDisk openChangeDisk() {
         return new SegmentDirectory(directory.resolve("changes"));
+    }
+
+    @Override
+    public SegmentDisk openIndexDisk() {
+        return new SegmentDirectory(directory.resolve("index"));
     }
 
     @Override
@@ -108,7 +116,8 @@ final class FileEnvironment implements EngineEnvironment {
     public void runInParallel(List<Runnable> tasks) {
         var results = new ArrayList<Future<?>>();
         // Closing the pool waits for every task, so none uses native memory that a failure then frees.
-        try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+        try (var threads = Executors.newFixedThreadPool(
+                THREADS_PER_CPU * Runtime.getRuntime().availableProcessors())) {
             tasks.forEach(task -> results.add(threads.submit(task)));
         }
         for (Future<?> result : results) {

@@ -3,6 +3,8 @@ package io.twinsite.storage.logstructured;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.index.IndexFiles;
+import io.twinsite.storage.index.IndexScrubber;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentTable;
@@ -12,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The engine's background loop: scrubs, compacts, sorts and retires segments, and deletes spare files. */
+/** The engine's background loop: scrubs, compacts, sorts and retires segments, and deletes spare and obsolete files. */
 final class GarbageCollector {
     /** From this share on, the collector does not take the time to delete files in steps. */
     private static final double MIN_URGENT_WORK_FRACTION = 0.5;
@@ -26,6 +28,8 @@ final class GarbageCollector {
     private final SegmentCompactor compactor;
     private final SegmentSorter sorter;
     private final SegmentScrubber scrubber;
+    private final IndexFiles indexFiles;
+    private final IndexScrubber indexScrubber;
     private final ReclamationEpochs epochs;
     private final RetainedSegments retainedSegments;
     private final long segmentBytes;
@@ -44,6 +48,8 @@ final class GarbageCollector {
             SegmentCompactor compactor,
             SegmentSorter sorter,
             SegmentScrubber scrubber,
+            IndexFiles indexFiles,
+            IndexScrubber indexScrubber,
             ReclamationEpochs epochs,
             int segmentBytes,
             Duration flushInterval) {
@@ -53,6 +59,8 @@ final class GarbageCollector {
         this.compactor = compactor;
         this.sorter = sorter;
         this.scrubber = scrubber;
+        this.indexFiles = indexFiles;
+        this.indexScrubber = indexScrubber;
         this.epochs = epochs;
         this.segmentBytes = segmentBytes;
     }
@@ -95,6 +103,7 @@ final class GarbageCollector {
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
 
         scrubber.scrubIfDue(sealed, startNanos);
+        indexScrubber.scrubIfDue(startNanos);
         FreeSpace space = estimateFreeSpace();
         // A full node could not store the replacement for a lost index.
         List<Segment> collectable = space.isScarce() ? sealed : retainedSegments.selectCollectable(sealed);
@@ -103,9 +112,9 @@ final class GarbageCollector {
         if (space.isScarce()) {
             sealOpenSegments(planner);
         }
-        if (segments.deleteSurplusFile(
-                space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos,
-                space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION)) {
+        boolean isUrgent = space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION;
+        indexFiles.deleteObsoleteFiles(isUrgent);
+        if (segments.deleteSurplusFile(space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos, isUrgent)) {
             return 0;
         }
         List<Segment> sources = planner.selectSources();

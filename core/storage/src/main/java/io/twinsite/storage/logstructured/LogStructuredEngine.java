@@ -14,6 +14,9 @@ import io.twinsite.storage.changes.ChangeFiles;
 import io.twinsite.storage.changes.ChangeRetention;
 import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.engine.BufferedShard;
+import io.twinsite.storage.index.IndexFiles;
+import io.twinsite.storage.index.IndexFlusher;
+import io.twinsite.storage.index.IndexScrubber;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
@@ -31,7 +34,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Keeps documents in segment files. RocksDB holds the persisted index and everything else, and commits each flush. */
+/** Keeps documents in segment files and their index in index files. RocksDB holds everything else, and commits each flush. */
 public final class LogStructuredEngine implements StorageEngine {
     private static final int STORE_READ_THREAD_COUNT = 8;
     private static final byte[] SEED_KEY = new KeySpace(0, KeySpace.FINGERPRINT_SEED).getStartKey();
@@ -41,6 +44,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private final EngineEnvironment environment;
     private final KeyValueStore store;
     private final SegmentTable segments;
+    private final IndexFiles indexFiles;
     private final SnapshotFiles snapshotFiles;
     private final ChangeFiles changeFiles;
     private final GarbageCollector garbageCollector;
@@ -68,6 +72,7 @@ public final class LogStructuredEngine implements StorageEngine {
             var diskLimiter = new DiskLimiter(environment.getClock());
             snapshotFiles = new SnapshotFiles(disk, diskLimiter, environment.createExecutor("engine-snapshot", 1));
             segments = addResource(new SegmentTable(disk, diskLimiter));
+            indexFiles = new IndexFiles(environment.openIndexDisk(), diskLimiter);
             changeFiles =
                     new ChangeFiles(environment.openChangeDisk(), ChangeRetention.createDefault(options.shardCount()));
             garbageCollector = startShards(options, segmentBytes);
@@ -84,7 +89,7 @@ public final class LogStructuredEngine implements StorageEngine {
 
     @Override
     public long getDiskBytes() {
-        return store.getDiskBytes() + segments.getDiskBytes() + changeFiles.getDiskBytes();
+        return store.getDiskBytes() + segments.getDiskBytes() + indexFiles.getDiskBytes() + changeFiles.getDiskBytes();
     }
 
     @Override
@@ -129,6 +134,8 @@ public final class LogStructuredEngine implements StorageEngine {
         var sorter = new SegmentSorter(compactor, options.flushInterval());
         var scrubber = new SegmentScrubber(
                 segments, indexes, compactor, epochs, environment.createScrubTracker(), options.flushInterval());
+        var indexScrubber = addResource(new IndexScrubber(
+                indexFiles, options.flushInterval(), environment.getClock().getNanos()));
         var shared = new SharedComponents(
                 segments,
                 indexes,
@@ -137,15 +144,31 @@ public final class LogStructuredEngine implements StorageEngine {
                 new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.SCAN_THREAD_COUNT)),
                 epochs,
                 new GarbageCollector(
-                        segments, indexes, compactor, sorter, scrubber, epochs, segmentBytes, options.flushInterval()));
+                        segments,
+                        indexes,
+                        compactor,
+                        sorter,
+                        scrubber,
+                        indexFiles,
+                        indexScrubber,
+                        epochs,
+                        segmentBytes,
+                        options.flushInterval()));
         var storeThreads = environment.createExecutor("engine-store-read", STORE_READ_THREAD_COUNT);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             var readScope = new ReadScope();
             int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
+            List<PartitionIndex> shardIndexes = IntStream.iterate(
+                            shardIndex,
+                            partition -> partition < indexes.size(),
+                            partition -> partition + options.shardCount())
+                    .mapToObj(indexes::get)
+                    .toList();
             var backend = new SegmentBackend(
                     shardIndex,
                     shared,
                     addResource(new SegmentAppender(segments, segmentBytes)),
+                    addResource(new IndexFlusher(indexFiles, shardIndexes, options.flushBytes())),
                     addResource(new CacheSlots(slotCount)),
                     readScope);
             var shard = new BufferedShard(
@@ -169,7 +192,8 @@ public final class LogStructuredEngine implements StorageEngine {
                 .mapToObj(partition -> addResource(new PartitionIndex(partition, segments)))
                 .toList();
         environment.runInParallel(indexes.stream()
-                .<Runnable>map(index -> () -> store.getDamage().runOrRecordDamage(() -> index.recoverEntries(store)))
+                .<Runnable>map(index ->
+                        () -> store.getDamage().runOrRecordDamage(() -> index.recoverEntries(store, indexFiles)))
                 .toList());
         return indexes;
     }

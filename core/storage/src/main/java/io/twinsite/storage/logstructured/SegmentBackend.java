@@ -13,6 +13,7 @@ import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.index.IndexEntry;
+import io.twinsite.storage.index.IndexFlusher;
 import io.twinsite.storage.index.IndexUpdateQueue;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.FrozenChanges;
@@ -33,6 +34,7 @@ final class SegmentBackend implements DocumentBackend {
     private final SegmentAppender appender;
 
     private final IndexUpdateQueue updateQueue;
+    private final IndexFlusher indexFlusher;
     private final CacheSlots cacheSlots;
     private final DocumentLoader loader;
     private final RecordCodec codec = new RecordCodec();
@@ -41,6 +43,7 @@ final class SegmentBackend implements DocumentBackend {
             int shardIndex,
             SharedComponents shared,
             SegmentAppender appender,
+            IndexFlusher indexFlusher,
             CacheSlots cacheSlots,
             ReadScope readScope) {
         this.loader = new DocumentLoader(shared, readScope);
@@ -48,6 +51,7 @@ final class SegmentBackend implements DocumentBackend {
         this.shardIndex = shardIndex;
         this.shared = shared;
         this.appender = appender;
+        this.indexFlusher = indexFlusher;
         this.updateQueue = new IndexUpdateQueue(shared.indexes());
     }
 
@@ -60,7 +64,7 @@ final class SegmentBackend implements DocumentBackend {
     @Override
     public boolean isFlushAwaited() {
         shared.garbageCollector().throwIfFailed();
-        return shared.epochs().isFlushAwaited(shardIndex);
+        return shared.epochs().isFlushAwaited(shardIndex) || (indexFlusher.isRewriteDue() && !isSpaceScarce());
     }
 
     @Override
@@ -77,6 +81,8 @@ final class SegmentBackend implements DocumentBackend {
 
     @Override
     public void beginFlush(List<FrozenChanges> flush) {
+        updateQueue.applyQueuedEntries();
+        indexFlusher.beginFlush(isSpaceScarce());
         long epoch = shared.epochs().getCurrentEpoch();
         flush.add(new FrozenChanges(_ -> {}, () -> shared.epochs().recordFlush(shardIndex, epoch)));
     }
@@ -87,6 +93,7 @@ final class SegmentBackend implements DocumentBackend {
         // too early, and later delete it without waiting for a flush.
         updateQueue.applyQueuedEntries();
         appender.freezeChanges(flush, isUrgent);
+        indexFlusher.freezeChanges(flush, isUrgent);
     }
 
     private final class SegmentDocuments implements Documents {
@@ -240,7 +247,7 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public void freezeChanges(List<FrozenChanges> flush) {
-            getIndex().freezeChanges(flush);
+            getIndex().freezeChanges(flush, indexFlusher);
         }
 
         @Override

@@ -25,14 +25,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads every segment from the disk once per pass, sequentially and at a limited rate, and evacuates the segments in
  * which it or any other reader found damage. It runs on the garbage collector's thread, so no segment is retired under it.
- * After a restart, it and the compactor restore the index's version state from the records that they read.
+ * It and the compactor also add the version state that the index of an earlier release lacks.
  */
 final class SegmentScrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentScrubber.class);
-    private static final long BYTES_PER_SECOND = 16 << 20;
-    /** One day at the default flush interval. */
-    private static final int INTERVALS_PER_PASS = 8640;
-
     private static final int READ_BUFFER_BYTES = 256 << 10;
 
     private final SegmentTable segments;
@@ -94,8 +90,7 @@ final class SegmentScrubber {
         if (!uncheckedSegments.isEmpty()) {
             tracker.recordPosition(uncheckedSegments.element().getId());
         }
-        nextCheckNanos = nowNanos
-                + Duration.ofSeconds(checkedBytes).dividedBy(BYTES_PER_SECOND).toNanos();
+        nextCheckNanos = nowNanos + ScrubTracker.getReadNanos(checkedBytes);
         tracker.recordStep(checkedBytes, 1 - (double) uncheckedSegments.size() / Math.max(1, passSegmentCount));
         isPassRunning = !uncheckedSegments.isEmpty();
         if (!isPassRunning) {
@@ -123,7 +118,7 @@ final class SegmentScrubber {
         }
         isPassRunning = true;
         // A whole pass follows one that a restart interrupted.
-        nextPassNanos = firstId > 0 ? nowNanos : nowNanos + INTERVALS_PER_PASS * intervalNanos;
+        nextPassNanos = firstId > 0 ? nowNanos : nowNanos + ScrubTracker.FLUSH_INTERVALS_PER_PASS * intervalNanos;
         passSegmentCount = uncheckedSegments.size();
     }
 
@@ -175,6 +170,7 @@ final class SegmentScrubber {
         var dutyCycle = new DutyCycle(segments.getClock(), SegmentCompactor.MIN_WORK_FRACTION);
         Segment onDisk = segment.readUncached(buffer, readBuffer, dutyCycle::pauseIfDue);
         long liveBytes = 0;
+        boolean hasChangedIndex = false;
         int offset = 0;
         while (offset <= segment.getLastRecordOffset()) {
             RecordCodec.RawRecord record = codec.readRawRecord(onDisk, offset);
@@ -184,12 +180,15 @@ final class SegmentScrubber {
             PartitionIndex index = indexes.get(record.partition());
             if (index.isRecordLive(ScanOrder.getPosition(record.key()), location)) {
                 liveBytes += Location.getRoundedBytes(location);
-                if (segment.isRecovered()) {
-                    index.restoreVersionState(location, codec.viewStoredHead(onDisk, location));
-                }
+                hasChangedIndex |= segment.isRecovered()
+                        && index.restoreVersionState(location, codec.viewStoredHead(onDisk, location));
             }
             offset += recordBytes;
             dutyCycle.pauseIfDue();
+        }
+        if (hasChangedIndex) {
+            // Makes every shard flush, even an idle one.
+            epochs.startEpoch();
         }
         return liveBytes;
     }

@@ -1,2 +1,2 @@
-/** Reads the formats of earlier releases, which the engine converts when it opens them. */
+/** Reads the formats that earlier releases wrote, until their data is converted. */
 package io.twinsite.storage.migration;

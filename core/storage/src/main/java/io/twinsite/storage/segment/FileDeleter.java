@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 
 /** Deletes files, optionally in steps, because discarding many blocks at once delays the write-ahead log. */
-record FileDeleter(SegmentDisk disk, DiskLimiter limiter) {
+public record FileDeleter(SegmentDisk disk, DiskLimiter limiter) {
     private static final int TRUNCATION_STEP_BYTES = 512 << 10;
 
     /** Deletes the file {@code name}, if it exists. */
-    void deleteFile(String name, boolean isPaced) {
+    public void deleteFile(String name, boolean isPaced) {
         try {
             if (isPaced) {
                 truncateInSteps(name);

@@ -16,10 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One file of records. A single thread fills and reads it in a buffer; once sealed, it is an immutable mapping. */
 public final class Segment {
-    // Syncing in steps keeps the disk's queue short for the write-ahead log's commits.
-    private static final int URGENT_STEP_BYTES = 512 << 10;
-    private static final int PACED_STEP_BYTES = 256 << 10;
-
     private final int id;
     private final String fileName;
     private final SegmentDisk disk;
@@ -176,34 +172,9 @@ public final class Segment {
 
     /** Like {@link #writeThrough}, but returns false if the disk is full. */
     public boolean tryWriteThrough(int endOffset, BooleanSupplier isUrgent) {
-        boolean isSyncing = false;
-        try (var file = disk.openSegmentFile(fileName)) {
-            if (fileBytes == 0) {
-                isSyncing = true;
-                disk.syncDirectory();
-            }
-            while (fileBytes < endOffset) {
-                boolean isPaced = !isUrgent.getAsBoolean();
-                long startNanos = limiter.getClock().getNanos();
-                long position = fileBytes;
-                long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, endOffset - position);
-                isSyncing = false;
-                file.writeBytes(position, data.asSlice(position, stepBytes).asByteBuffer());
-                isSyncing = true;
-                file.syncData();
-                fileBytes = position + stepBytes;
-                if (isPaced && fileBytes < endOffset) {
-                    limiter.pauseAfterStep(startNanos);
-                }
-            }
-        } catch (IOException exception) {
-            // A failed sync may have lost data, whatever its cause.
-            if (!isSyncing && DiskFull.isCauseOf(exception)) {
-                return false;
-            }
-            throw createFailure("write", exception);
-        }
-        return true;
+        fileBytes =
+                new SyncingWriter(disk, limiter).writeSuffix(fileName, data.asSlice(0, endOffset), fileBytes, isUrgent);
+        return fileBytes >= endOffset;
     }
 
     /** Serves all later reads from the file, which must be completely written. */

@@ -4,6 +4,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.MediaErrors;
 import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -24,10 +25,6 @@ public final class SegmentTable implements AutoCloseable {
     private static final String FILE_SUFFIX = ".segment";
     private static final int ID_DIGIT_COUNT = 6;
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentTable.class);
-
-    /** EIO, EUCLEAN and EBADMSG, of which the JDK exposes only the messages. Other errors say nothing about the file. */
-    private static final List<String> DAMAGE_MESSAGES =
-            List.of("Input/output error", "Structure needs cleaning", "Bad message");
 
     private final SegmentDisk disk;
     private final DiskLimiter limiter;
@@ -191,7 +188,7 @@ public final class SegmentTable implements AutoCloseable {
                 segment.mapFile();
             }
         } catch (IOException exception) {
-            if (DAMAGE_MESSAGES.stream().noneMatch(String.valueOf(exception.getMessage())::contains)) {
+            if (!MediaErrors.isFileDamage(exception)) {
                 throw exception;
             }
             LOGGER.warn(

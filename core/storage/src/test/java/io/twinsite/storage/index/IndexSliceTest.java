@@ -32,8 +32,6 @@ class IndexSliceTest {
                 assertThat(slice.findEntry(position, entry.fingerprint())).isEqualTo(expected.get(key));
                 int slot = slice.findSlot(position, entry.fingerprint());
                 IndexEntry previous = location == Location.NONE ? expected.remove(key) : expected.put(key, entry);
-                assertThat(slice.getMetadataLocation(slot, position))
-                        .isEqualTo(previous == null ? Location.NONE : previous.metadataLocation());
                 assertThat(slice.getContentLocation(slot, position))
                         .isEqualTo(previous == null ? Location.NONE : previous.contentLocation());
                 slice.applyChange(slot, new IndexChange().setEntry(position, entry.fingerprint(), location, location));

@@ -1,6 +1,6 @@
 package io.twinsite.storage.keyvalue;
 
-import static io.twinsite.storage.keyvalue.ParityStripe.ROW_BYTES;
+import static io.twinsite.storage.disk.ParityStripe.ROW_BYTES;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;

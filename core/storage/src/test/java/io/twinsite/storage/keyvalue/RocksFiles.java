@@ -25,7 +25,7 @@ public final class RocksFiles {
 
     static RocksConfiguration createConfiguration() {
         var configuration = new RocksConfiguration(1 << 20);
-        configuration.addTieredFamily("index", KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL);
+        configuration.addTieredFamily("index", KeySpace.INDEX_BLOCKS, KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL);
         return configuration;
     }
 

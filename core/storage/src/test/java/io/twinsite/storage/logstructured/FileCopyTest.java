@@ -35,6 +35,7 @@ class FileCopyTest {
     void returnsNoRecordOfAnotherVersionOrKey(boolean rotatesKeys) {
         var disks = EngineDisks.createEmpty();
         var segmentCopies = new ArrayList<MemoryDisk>();
+        var indexCopies = new ArrayList<MemoryDisk>();
         var storeCopies = new ArrayList<MemoryKeyValueStore>();
         try (var engine = new SimulatedEngine(disks, SEGMENT_BYTES)) {
             for (int round = 0; round < ROUND_COUNT; round++) {
@@ -50,6 +51,7 @@ class FileCopyTest {
                 }
                 engine.flushShards();
                 segmentCopies.add(disks.segmentDisk().copyDisk());
+                indexCopies.add(disks.indexDisk().copyDisk());
                 storeCopies.add(disks.store().copyStore());
                 engine.skipTime(Duration.ofSeconds(12), 4);
             }
@@ -61,7 +63,9 @@ class FileCopyTest {
             int toIndex = 2 * Math.min(ROUND_COUNT, round + MAX_ROUNDS_BETWEEN_COPIES + 1);
             for (MemoryDisk segments : segmentCopies.subList(fromIndex, toIndex)) {
                 var mixed = new EngineDisks(
-                        segments.copyDisk(), storeCopies.get(round).copyStore());
+                        segments.copyDisk(),
+                        indexCopies.get(round).copyDisk(),
+                        storeCopies.get(round).copyStore());
                 intactCount += countIntactDocuments(mixed, createDocuments(round));
             }
         }

@@ -203,7 +203,7 @@ class LogStructuredEngineTest extends EngineContract {
         assertThatThrownBy(this::storeDocumentAndClose).isExactlyInstanceOf(StorageException.class);
 
         Files.createDirectory(directory.resolve("segments"));
-        assertThatThrownBy(this::flushShard).hasMessageContaining("cannot write segment");
+        assertThatThrownBy(this::flushShard).hasMessageContaining("cannot write a file");
         assertThat(storage.getDurableIndex()).isZero();
     }
 

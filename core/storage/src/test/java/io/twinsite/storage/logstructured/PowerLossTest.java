@@ -6,6 +6,7 @@ import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionModel;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.StorageEngine;
+import io.twinsite.storage.index.StoredIndexes;
 import io.twinsite.storage.memory.EngineDisks;
 import io.twinsite.storage.memory.EventLoop;
 import io.twinsite.storage.memory.MemoryEnvironment;
@@ -23,7 +24,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PowerLossTest {
     private static final int PARTITION_COUNT = 3;
     private static final int BOOT_COUNT = 8;
-    /** From this seed on, the first half of the boots write the formats of V1. */
+    /** With every third seed, every other boot starts from the index format of release 0.3.0. */
+    private static final int SEEDS_PER_CONVERSION_SEED = 3;
+
+    private static final int MAX_STEP_COUNT = 600;
+    private static final int MAX_CONVERSION_STEP_COUNT = 90;
     private static final int SEGMENT_BYTES = 2 << 10;
 
     private final List<PartitionModel> models = new ArrayList<>();
@@ -32,6 +37,7 @@ class PowerLossTest {
 
     private EngineDisks disks = EngineDisks.createEmpty();
     private EventLoop loop;
+    private int maxStepCount = MAX_STEP_COUNT;
 
     static LongStream listSeeds() {
         return LongStream.range(0, 80);
@@ -56,6 +62,13 @@ class PowerLossTest {
                 assertRecovered(partitions);
                 runUntilCrash(engine, options.shardCount(), partitions);
             }
+            if (seed % SEEDS_PER_CONVERSION_SEED == 0 && boot % 2 == 0) {
+                disks = StoredIndexes.convertToRocksRows(disks, PARTITION_COUNT);
+                // The conversion takes only a few flushes.
+                maxStepCount = MAX_CONVERSION_STEP_COUNT;
+            } else {
+                maxStepCount = MAX_STEP_COUNT;
+            }
         }
 
         assertThat(histories)
@@ -74,7 +87,7 @@ class PowerLossTest {
     }
 
     private void runUntilCrash(StorageEngine engine, int shardCount, List<PartitionStorage> partitions) {
-        int stepCount = loop.getRandom().nextInt(100, 600);
+        int stepCount = loop.getRandom().nextInt(maxStepCount / 6, maxStepCount);
         for (int step = 0; step < stepCount; step++) {
             loop.scheduleAfter(Duration.ofMillis(step).toNanos(), () -> {
                 // Uneven load makes the shards flush at different times.

@@ -62,6 +62,9 @@ class RocksDamageTest {
     @ParameterizedTest
     @ValueSource(strings = {"default", "index"})
     void confinesDamagedBlockToItsPartitions(String family) throws IOException {
+        if (family.equals("index")) {
+            addIndexRows();
+        }
         engine.close();
         Path file = RocksFiles.flushFamily(directory.resolve("rocksdb"), family);
         RocksFiles.overwriteBytes(file, Files.size(file) / 2);
@@ -185,6 +188,22 @@ class RocksDamageTest {
 
         assertThat(shard.getDamagedPartitions()).isEmpty();
         new PartitionModel().assertMatches(shard.getPartition(3));
+    }
+
+    /** Gives each partition enough rows for a block of its own. Small flushes write few checkpoints, and drop no row. */
+    private void addIndexRows() {
+        engine.close();
+        engine = new LogStructuredEngine(
+                directory,
+                EngineOptions.createDefault(PARTITION_COUNT, 1).withFlushPolicy(8 << 10, Duration.ofHours(1)));
+        shard = engine.getShard(0);
+        var random = new SplittableRandom(3);
+        for (int flushIndex = 0; flushIndex < 180; flushIndex++) {
+            for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+                models.get(partition).applyEntries(shard.getPartition(partition), random, 1);
+            }
+            flushShard();
+        }
     }
 
     private static void copyPartition(PartitionStorage source, PartitionStorage target) {

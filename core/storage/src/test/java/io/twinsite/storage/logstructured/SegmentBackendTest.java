@@ -9,9 +9,14 @@ import io.twinsite.model.Key;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.DiskLimiter;
 import io.twinsite.storage.engine.UnflushedBytes;
+import io.twinsite.storage.index.IndexFiles;
+import io.twinsite.storage.index.IndexFlusher;
+import io.twinsite.storage.index.IndexScrubber;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.FrozenChanges;
+import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
 import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.Segment;
@@ -82,11 +87,23 @@ class SegmentBackendTest {
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
             var scrubber = new SegmentScrubber(
                     segments, List.of(index), compactor, epochs, new ScrubTracker(segments.getClock()), Duration.ZERO);
+            var indexFiles = new IndexFiles(new MemoryDisk(), new DiskLimiter(segments.getClock()));
+            var indexScrubber = new IndexScrubber(indexFiles, Duration.ZERO, 0);
+            var indexFlusher = new IndexFlusher(indexFiles, List.of(index), SEGMENT_BYTES);
             var collector = new GarbageCollector(
-                    segments, List.of(index), compactor, sorter, scrubber, epochs, SEGMENT_BYTES, Duration.ZERO);
+                    segments,
+                    List.of(index),
+                    compactor,
+                    sorter,
+                    scrubber,
+                    indexFiles,
+                    indexScrubber,
+                    epochs,
+                    SEGMENT_BYTES,
+                    Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), fingerprintHasher, prefetcher, prefetcher, epochs, collector);
-            var backend = new SegmentBackend(0, shared, appender, cacheSlots, new ReadScope());
+            var backend = new SegmentBackend(0, shared, appender, indexFlusher, cacheSlots, new ReadScope());
             test.accept(backend, segments);
         }
     }

@@ -25,8 +25,13 @@ final class SimulatedEngine implements AutoCloseable {
     }
 
     SimulatedEngine(EngineDisks disks, int segmentBytes) {
+        this(disks, segmentBytes, OPTIONS.flushBytes());
+    }
+
+    SimulatedEngine(EngineDisks disks, int segmentBytes, long flushBytes) {
         environment = new MemoryEnvironment(loop, disks);
-        engine = new LogStructuredEngine(environment, OPTIONS, segmentBytes);
+        engine = new LogStructuredEngine(
+                environment, OPTIONS.withFlushPolicy(flushBytes, OPTIONS.flushInterval()), segmentBytes);
         tickShards();
     }
 

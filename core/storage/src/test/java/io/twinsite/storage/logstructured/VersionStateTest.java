@@ -15,6 +15,7 @@ import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.index.StoredIndexes;
 import io.twinsite.storage.memory.EngineDisks;
 import io.twinsite.storage.segment.Location;
 import java.time.Duration;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VersionStateTest {
     private static final long TICK = 1 << 16;
@@ -95,8 +96,8 @@ class VersionStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restoresStateAfterRestart(boolean isCompactedBeforeScrub) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void keepsStateAcrossRestartAndAddsItToEarlierRelease(boolean isEarlierRelease, boolean isCompactedBeforeScrub) {
         List<Document> originals = IntStream.range(0, 4000)
                 .mapToObj(index -> createDocument(createKey(index), NOW + index * TICK, 500))
                 .toList();
@@ -117,13 +118,18 @@ class VersionStateTest {
         engine.runFor(Duration.ofSeconds(2));
         engine.close();
 
-        engine = new SimulatedEngine(disks);
+        engine = new SimulatedEngine(
+                isEarlierRelease
+                        ? StoredIndexes.convertToRocksRows(disks, SimulatedEngine.OPTIONS.partitionCount())
+                        : disks);
         if (isCompactedBeforeScrub) {
             IntStream.range(0, originals.size())
                     .filter(index -> index % 10 != 0)
                     .forEach(index -> engine.removeDocument(createKey(index)));
         }
-        engine.runFor(Duration.ofSeconds(30));
+        if (isEarlierRelease) {
+            engine.runFor(Duration.ofSeconds(30));
+        }
 
         for (Document document : expected) {
             DocumentTable table = engine.getDocuments(document.key());

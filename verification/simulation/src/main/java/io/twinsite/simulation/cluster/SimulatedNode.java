@@ -177,10 +177,11 @@ public final class SimulatedNode {
         disks = newDisks;
     }
 
-    /** Returns the log's or the segments' disk, and allows the process to halt on the I/O errors that the caller injects there. */
+    /** Returns the disk of the log, the segments or the index, and allows the process to halt on the I/O errors that the caller injects there. */
     public MemoryDisk prepareDiskFault() {
         hadDiskFault = true;
-        return scheduler.pickElement(List.of(disks.walDisk(), disks.engine().segmentDisk()));
+        return scheduler.pickElement(List.of(
+                disks.walDisk(), disks.engine().segmentDisk(), disks.engine().indexDisk()));
     }
 
     public void flipLogBit() {

@@ -52,6 +52,7 @@ public final class SimulatedVolume implements Volume {
         NodeDisks disks = node.getDisks();
         return disks.walDisk().getUsedBytes()
                 + disks.engine().segmentDisk().getUsedBytes()
+                + disks.engine().indexDisk().getUsedBytes()
                 + disks.engine().store().getDiskBytes();
     }
 }

@@ -45,6 +45,7 @@ final class DiskFaults {
                 new Fault("bit_flip", node -> loseData(List.of(node), SimulatedNode::flipLogBit)),
                 new Fault("segment_bit_flips", node -> damageSegments(node, MemoryDisk::flipRandomBit)),
                 new Fault("segment_read_errors", node -> damageSegments(node, MemoryDisk::failRandomSector)),
+                new Fault("index_file_damage", node -> loseData(List.of(node), this::damageIndexFiles)),
                 new Fault("rocksdb_damage", this::damageStore),
                 new Fault("rocksdb_damage_at_start", node -> loseData(List.of(node), this::damageRandomPartitions)),
                 new Fault(
@@ -222,6 +223,19 @@ final class DiskFaults {
                 damage.accept(node.getDisks().engine().segmentDisk(), random);
             }
         });
+    }
+
+    // The parity restores one fault. Several may lose an index, because each of these small files has only a copy.
+    private void damageIndexFiles(SimulatedNode node) {
+        var random = cluster.getScheduler().getRandom();
+        MemoryDisk disk = node.getDisks().engine().indexDisk();
+        for (int count = random.nextInt(MAX_STORE_FAULTS); count >= 0; count--) {
+            if (random.nextBoolean()) {
+                disk.flipRandomBit(random);
+            } else {
+                disk.failRandomSector(random);
+            }
+        }
     }
 
     private static Runnable failSync(SimulatedNode node) {

@@ -1,7 +1,9 @@
-package io.twinsite.storage.keyvalue;
+package io.twinsite.storage.disk;
 
 import static io.twinsite.storage.disk.Disk.SECTOR_BYTES;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,8 +16,9 @@ import java.util.zip.CRC32C;
  * <p>The encoding is a CRC32C of the rest (4 bytes), the format version (4), the number of covered bytes (4), the
  * sectors' checksums (4 each) and the parity row.
  */
-final class ParityStripe {
-    static final int ROW_BYTES = 64 << 10;
+public final class ParityStripe {
+    public static final int ROW_BYTES = 64 << 10;
+    public static final int STRIPE_BYTES = 64 * ROW_BYTES;
 
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -26,7 +29,7 @@ final class ParityStripe {
     private int coveredBytes;
 
     /** Returns a stripe that covers nothing if {@code encoding}, which may have trailing bytes, is invalid. */
-    static ParityStripe decodeStripe(byte[] encoding) {
+    public static ParityStripe decodeStripe(byte[] encoding) {
         var stripe = new ParityStripe();
         var buffer = ByteBuffer.wrap(encoding);
         int checksum = buffer.getInt();
@@ -44,13 +47,43 @@ final class ParityStripe {
         return stripe;
     }
 
-    static int getEncodedBytes(int coveredBytes) {
+    public static int getEncodedBytes(int coveredBytes) {
         return HEADER_BYTES
                 + Math.ceilDiv(coveredBytes, SECTOR_BYTES) * Integer.BYTES
                 + Math.min(coveredBytes, ROW_BYTES);
     }
 
-    byte[] encodeStripe() {
+    /** Returns the encoded stripes of {@code content}, each of which covers {@link #STRIPE_BYTES} or the rest. */
+    public static byte[] encodeParity(MemorySegment content) {
+        var parity = ByteBuffer.allocate(Math.toIntExact(getParityBytes(content.byteSize())));
+        byte[] row = new byte[ROW_BYTES];
+        for (long stripeOffset = 0; stripeOffset < content.byteSize(); stripeOffset += STRIPE_BYTES) {
+            var stripe = new ParityStripe();
+            long endOffset = Math.min(content.byteSize(), stripeOffset + STRIPE_BYTES);
+            for (long offset = stripeOffset; offset < endOffset; offset += ROW_BYTES) {
+                int byteCount = (int) Math.min(ROW_BYTES, endOffset - offset);
+                MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, row, 0, byteCount);
+                Arrays.fill(row, byteCount, ROW_BYTES, (byte) 0);
+                stripe.appendBytes(row, byteCount);
+            }
+            parity.put(stripe.encodeStripe());
+        }
+        return parity.array();
+    }
+
+    /** Returns the size of {@link #encodeParity}'s result for {@code contentBytes}. */
+    public static long getParityBytes(long contentBytes) {
+        return getParityBytes(contentBytes, STRIPE_BYTES);
+    }
+
+    /** Returns the size of the encoded stripes of {@code contentBytes}, if each covers {@code stripeBytes} or the rest. */
+    public static long getParityBytes(long contentBytes, int stripeBytes) {
+        int tailBytes = (int) (contentBytes % stripeBytes);
+        return contentBytes / stripeBytes * getEncodedBytes(stripeBytes)
+                + (tailBytes == 0 ? 0 : getEncodedBytes(tailBytes));
+    }
+
+    public byte[] encodeStripe() {
         var buffer = ByteBuffer.allocate(getEncodedBytes(coveredBytes));
         buffer.putInt(0).putInt(FORMAT_VERSION).putInt(coveredBytes);
         Arrays.stream(sectorChecksums, 0, getSectorCount()).forEach(buffer::putInt);
@@ -59,12 +92,12 @@ final class ParityStripe {
                 .array();
     }
 
-    int getCoveredBytes() {
+    public int getCoveredBytes() {
         return coveredBytes;
     }
 
     /** Covers the next {@code byteCount} bytes, which {@code row} holds at their offsets in their row, between zeros. */
-    void appendBytes(byte[] row, int byteCount) {
+    public void appendBytes(byte[] row, int byteCount) {
         int firstSector = coveredBytes / SECTOR_BYTES;
         coveredBytes += byteCount;
         if (sectorChecksums.length < getSectorCount()) {
@@ -79,7 +112,7 @@ final class ParityStripe {
     }
 
     /** {@code data} holds the covered bytes, and zeros up to the end of their last sector. */
-    BitSet findDamagedSectors(byte[] data) {
+    public BitSet findDamagedSectors(byte[] data) {
         var damagedSectors = new BitSet();
         for (int sector = 0; sector < getSectorCount(); sector++) {
             damagedSectors.set(sector, computeSectorChecksum(data, sector * SECTOR_BYTES) != sectorChecksums[sector]);
@@ -88,7 +121,7 @@ final class ParityStripe {
     }
 
     /** Restores {@code sector} in {@code data}, unless another sector of its column is damaged too. */
-    boolean tryRestoreSector(byte[] data, int sector) {
+    public boolean tryRestoreSector(byte[] data, int sector) {
         int sectorOffset = sector * SECTOR_BYTES;
         int columnOffset = sectorOffset % ROW_BYTES;
         byte[] restored = Arrays.copyOfRange(parity, columnOffset, columnOffset + SECTOR_BYTES);

@@ -1,0 +1,57 @@
+package io.twinsite.storage.segment;
+
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.DiskLimiter;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.function.BooleanSupplier;
+
+/** Writes files in synced steps, which keeps the disk's queue short for the write-ahead log's commits. */
+public record SyncingWriter(SegmentDisk disk, DiskLimiter limiter) {
+    private static final int URGENT_STEP_BYTES = 512 << 10;
+    private static final int PACED_STEP_BYTES = 256 << 10;
+
+    /** Makes a new file durable, and waits for space. */
+    public void writeFile(String name, MemorySegment content, BooleanSupplier isUrgent) {
+        long offset = writeSuffix(name, content, 0, isUrgent);
+        while (offset < content.byteSize()) {
+            limiter.getClock().pause(DiskFull.RETRY_INTERVAL_NANOS);
+            offset = writeSuffix(name, content, offset, isUrgent);
+        }
+    }
+
+    /**
+     * Makes {@code content} durable from {@code fromOffset} on, and returns its size, or the offset at which the disk was
+     * full. Leaves the disk mostly idle unless {@code isUrgent}.
+     */
+    long writeSuffix(String name, MemorySegment content, long fromOffset, BooleanSupplier isUrgent) {
+        long offset = fromOffset;
+        boolean isSyncing = false;
+        try (var file = disk.openSegmentFile(name)) {
+            if (offset == 0) {
+                isSyncing = true;
+                disk.syncDirectory();
+            }
+            while (offset < content.byteSize()) {
+                boolean isPaced = !isUrgent.getAsBoolean();
+                long startNanos = limiter.getClock().getNanos();
+                long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, content.byteSize() - offset);
+                isSyncing = false;
+                file.writeBytes(offset, content.asSlice(offset, stepBytes).asByteBuffer());
+                isSyncing = true;
+                file.syncData();
+                offset += stepBytes;
+                if (isPaced && offset < content.byteSize()) {
+                    limiter.pauseAfterStep(startNanos);
+                }
+            }
+        } catch (IOException exception) {
+            // A failed sync may have lost data, whatever its cause.
+            if (isSyncing || !DiskFull.isCauseOf(exception)) {
+                throw new StorageException("cannot write a file: file=" + disk.describeFile(name), exception);
+            }
+        }
+        return offset;
+    }
+}
