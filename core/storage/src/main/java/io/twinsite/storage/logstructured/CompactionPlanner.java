@@ -9,6 +9,12 @@ import java.util.List;
 /** Selects the sources of one round's compaction, within the free space. */
 final class CompactionPlanner {
     private static final double TARGET_SPACE_AMPLIFICATION = 1.5;
+    /** On a disk with room, more garbage more than halves the bytes that compaction copies (journal/log-or-flush.md). */
+    private static final double AMPLE_SPACE_AMPLIFICATION = 1.9;
+
+    /** That garbage leaves as much space free as the live data takes, plus this many segments for the largest reserve. */
+    private static final int AMPLE_FREE_SEGMENT_COUNT = 128;
+
     private static final double SCARCE_SPACE_AMPLIFICATION = 1.02;
     private static final int TOLERATED_GARBAGE_SEGMENT_COUNT = 4;
 
@@ -56,12 +62,20 @@ final class CompactionPlanner {
                 : ((double) space.usableBytes() + pendingCopyBytes) * MAX_PENDING_COPY_FRACTION - pendingCopyBytes;
         excessBytes = isSpaceScarce ? 0 : (double) -TOLERATED_GARBAGE_SEGMENT_COUNT * segmentBytes;
         double amplification = isSpaceScarce ? SCARCE_SPACE_AMPLIFICATION : TARGET_SPACE_AMPLIFICATION;
+        long totalLiveBytes = 0;
         for (Segment segment : sealed.reversed()) {
             long liveBytes = segment.getLiveBytes();
             if (liveBytes > 0 && !segment.isDamaged()) {
                 candidates.add(new Candidate(segment, liveBytes, isSpaceScarce ? 1 : candidates.size() + 1));
                 excessBytes += segment.getFileBytes() - liveBytes * amplification;
+                totalLiveBytes += liveBytes;
             }
+        }
+        if (!isSpaceScarce) {
+            excessBytes -= Math.clamp(
+                    (double) space.usableBytes() - totalLiveBytes - AMPLE_FREE_SEGMENT_COUNT * segmentBytes,
+                    0,
+                    totalLiveBytes * (AMPLE_SPACE_AMPLIFICATION - TARGET_SPACE_AMPLIFICATION));
         }
     }
 

@@ -53,6 +53,20 @@ class ScarceSpaceTest {
     }
 
     @Test
+    void toleratesMoreGarbageOnlyWhileSpaceIsAmple() {
+        IntPredicate isRemoved = number -> number % 15 < 7;
+        removeDocuments(isRemoved);
+        engine.runFor(Duration.ofMinutes(2));
+        assertThat(getUsedBytes()).isEqualTo(initialBytes);
+
+        engine.getEngine().setFreeSpace(new FreeSpace(128L * SEGMENT_BYTES, /* isScarce= */ false));
+        engine.runFor(Duration.ofMinutes(2));
+
+        assertThat(getUsedBytes()).isLessThan(initialBytes * 92 / 100);
+        assertDocumentsRemain(isRemoved);
+    }
+
+    @Test
     void freesGarbageInOpenSegments() {
         removeDocuments(_ -> true);
 
