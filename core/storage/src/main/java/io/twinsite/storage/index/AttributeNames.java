@@ -1,5 +1,6 @@
 package io.twinsite.storage.index;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinsite.model.ByteReader;
@@ -75,8 +76,9 @@ final class AttributeNames {
         }
     }
 
-    boolean isIdOfName(int nameId, String name) {
-        return nameId >= FIRST_NAME_ID && names.get(nameId - FIRST_NAME_ID).equals(name);
+    @Nullable
+    String findName(int nameId) {
+        return nameId >= FIRST_NAME_ID ? names.get(nameId - FIRST_NAME_ID) : null;
     }
 
     // A ByteReader would be allocated for each import on each replica.

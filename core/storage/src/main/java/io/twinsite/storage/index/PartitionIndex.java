@@ -114,25 +114,21 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return false;
     }
 
-    /** See {@link DocumentTable#findCachedMetadata}. A record that may be damaged must be read, to start its repair. */
-    public synchronized @Nullable DocumentMetadata findCachedMetadata(long position, long fingerprint) {
-        return tryReadEntry(position, fingerprint)
-                        && Location.getRoundedBytes(current.contentLocation) <= MAX_UNREAD_RECORD_BYTES
-                        && !segments.getSegment(current.metadataLocation).isDamaged()
-                        && !(current.inheritsAttributes
-                                && segments.getSegment(current.contentLocation).isDamaged())
-                ? current.versionState.toMetadata()
+    /** See {@link DocumentTable#findCachedMetadata}. Also does the work of {@link #readSummary}. */
+    public synchronized @Nullable DocumentMetadata findCachedMetadata(
+            long position, long fingerprint, EntrySummary summary) {
+        return tryReadSummary(position, fingerprint, summary) && summary.contentBytes <= MAX_UNREAD_RECORD_BYTES
+                ? decodeVersionState()
                 : null;
     }
 
-    /** See {@link DocumentTable#isOnlyLocalAttribute}. */
-    public synchronized boolean isOnlyLocalAttribute(long position, long fingerprint, String name) {
-        return tryReadEntry(position, fingerprint) && attributeNames.isIdOfName(current.versionState.getNameId(), name);
+    /** Like {@link #findCachedMetadata}, for a document of any size. */
+    public synchronized @Nullable DocumentMetadata findVersionState(long position, long fingerprint) {
+        return tryReadEntry(position, fingerprint) ? decodeVersionState() : null;
     }
 
-    /** Returns the rounded size of the key's content record, or 0 if it has none. */
-    public synchronized int getContentBytes(long position, long fingerprint) {
-        return tryReadEntry(position, fingerprint) ? Location.getRoundedBytes(current.contentLocation) : 0;
+    public synchronized void readSummary(long position, long fingerprint, EntrySummary summary) {
+        var _ = tryReadSummary(position, fingerprint, summary);
     }
 
     synchronized int getOrAssignNameId(RecordView document) {
@@ -291,6 +287,21 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
     private boolean tryReadEntry(long position, long fingerprint) {
         IndexSlice slice = getSlice(position);
         return slice.tryReadSlot(slice.findSlot(position, fingerprint), position, current);
+    }
+
+    private boolean tryReadSummary(long position, long fingerprint, EntrySummary summary) {
+        boolean exists = tryReadEntry(position, fingerprint);
+        summary.contentBytes = exists ? Location.getRoundedBytes(current.contentLocation) : 0;
+        summary.onlyAttributeName = exists ? attributeNames.findName(current.versionState.getNameId()) : null;
+        return exists;
+    }
+
+    // A record that may be damaged must be read, to start its repair.
+    private @Nullable DocumentMetadata decodeVersionState() {
+        boolean mayBeDamaged = segments.getSegment(current.metadataLocation).isDamaged()
+                || (current.inheritsAttributes
+                        && segments.getSegment(current.contentLocation).isDamaged());
+        return mayBeDamaged ? null : current.versionState.toMetadata();
     }
 
     private boolean tryReadMovedEntry(RecordMoves moves, int index) {

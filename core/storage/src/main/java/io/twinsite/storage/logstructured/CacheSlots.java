@@ -23,6 +23,7 @@ final class CacheSlots implements AutoCloseable {
     private final ByteWriter writer = new ByteWriter(SLOT_BYTES);
     private final byte[] readBuffer = new byte[SLOT_BYTES];
     private final RecordView view = new RecordView();
+    private final RecordView completedView = new RecordView();
     private int reservedSlotCount;
 
     CacheSlots(int slotCount) {
@@ -35,17 +36,36 @@ final class CacheSlots implements AutoCloseable {
         return reservedSlotCount - slotCount;
     }
 
-    /** Returns false, and leaves the slot unchanged, if {@code record} does not fit. Without content, it keeps the slot's. */
+    /** Returns false, and leaves the slot unchanged, if {@code record}, which has content, does not fit. */
     boolean tryWriteRecord(int slot, RecordView record) {
-        if (record.hasContent()) {
-            return tryWriteBytes(slot, record.getBuffer(), record.getStartOffset(), record.getRecordBytes());
+        int recordBytes = record.getRecordBytes();
+        if (RECORD_OFFSET + recordBytes > SLOT_BYTES) {
+            return false;
         }
-        writer.clear();
-        RecordWriter.writeMerged(writer, record, record, viewDocument(slot).getContent());
-        return tryWriteBytes(slot, writer.getBuffer(), 0, writer.getSize());
+        long offset = (long) slot * SLOT_BYTES;
+        memory.set(JAVA_SHORT, offset, (short) recordBytes);
+        MemorySegment.copy(
+                record.getBuffer(), record.getStartOffset(), memory, JAVA_BYTE, offset + RECORD_OFFSET, recordBytes);
+        return true;
     }
 
-    /** Returns a view that is valid until the next call of any method. */
+    /**
+     * Returns {@code record} with the content that it lacks or the attributes that it inherits, from the document in
+     * {@code slot}. The result is valid until the next such call.
+     */
+    RecordView completeRecord(int slot, RecordView record) {
+        RecordView stored = viewDocument(slot);
+        writer.clear();
+        if (record.hasContent()) {
+            RecordWriter.writeMerged(writer, record, stored, record.getContent());
+        } else {
+            RecordWriter.writeMerged(writer, record, record, stored.getContent());
+        }
+        var _ = completedView.wrap(writer.getBuffer(), 0, writer.getSize());
+        return completedView;
+    }
+
+    /** Returns a view that is valid until the next call of this method or of {@link #completeRecord}. */
     RecordView viewDocument(int slot) {
         int length = getDocumentBytes(slot);
         MemorySegment.copy(memory, JAVA_BYTE, (long) slot * SLOT_BYTES + RECORD_OFFSET, readBuffer, 0, length);
@@ -60,15 +80,5 @@ final class CacheSlots implements AutoCloseable {
     @Override
     public void close() {
         NativeMemory.freeMemory(memory);
-    }
-
-    private boolean tryWriteBytes(int slot, byte[] source, int sourceOffset, int recordBytes) {
-        if (RECORD_OFFSET + recordBytes > SLOT_BYTES) {
-            return false;
-        }
-        long offset = (long) slot * SLOT_BYTES;
-        memory.set(JAVA_SHORT, offset, (short) recordBytes);
-        MemorySegment.copy(source, sourceOffset, memory, JAVA_BYTE, offset + RECORD_OFFSET, recordBytes);
-        return true;
     }
 }

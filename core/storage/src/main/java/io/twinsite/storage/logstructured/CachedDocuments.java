@@ -113,7 +113,7 @@ final class CachedDocuments implements Documents {
         } else if (metadata.inheritsAttributes() && holdsAttributes(key)) {
             putDocument(new Document(key, metadata.withAttributesOf(getMetadata(key)), document.content()));
         } else {
-            discardKey(key);
+            discardSlot(findSlot(key));
             backing.putDocument(document);
         }
     }
@@ -124,31 +124,28 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
-    public void putEncoded(RecordView document) {
-        Key key = document.getKey();
-        if (!document.hasContent() && findSlot(key) == MISS) {
-            backing.putEncoded(document);
-        } else if (document.inheritsAttributes() && holdsAttributes(key)) {
-            putDocument(new Document(
-                    key,
-                    document.decodeMetadata().withAttributesOf(getMetadata(key)),
-                    document.getContent().decodeContent()));
-        } else if (admitKey(key) && slots.tryWriteRecord(firstSlot + getHomeSlot(key), document)) {
-            markWritten(key, document.inheritsAttributes());
-        } else if (document.hasContent()) {
-            discardKey(key);
-            backing.putEncoded(document);
+    public void putEncoded(RecordView record) {
+        int slot = getHomeSlot(record.getKeyHash());
+        boolean isHit = holdsHash(slot, record.getKeyHash())
+                && slots.viewDocument(firstSlot + slot).hasSameKey(record);
+        if (!isHit && !record.hasContent()) {
+            backing.putEncoded(record);
+            return;
+        }
+        boolean needsSlotContent =
+                isHit && (!record.hasContent() || (record.inheritsAttributes() && !inheritsAttributes(slot)));
+        RecordView document = needsSlotContent ? slots.completeRecord(firstSlot + slot, record) : record;
+        if (admitKey(record.getKeyHash(), isHit) && slots.tryWriteRecord(firstSlot + slot, document)) {
+            markWritten(record.getKeyHash(), document.inheritsAttributes());
         } else {
-            putDocument(new Document(
-                    key,
-                    document.decodeMetadata(),
-                    slots.viewDocument(firstSlot + findSlot(key)).getContent().decodeContent()));
+            discardSlot(isHit ? slot : MISS);
+            backing.putEncoded(document);
         }
     }
 
     @Override
     public void removeDocument(Key key) {
-        discardKey(key);
+        discardSlot(findSlot(key));
         backing.removeDocument(key);
     }
 
@@ -229,17 +226,14 @@ final class CachedDocuments implements Documents {
      * Records a write, and returns whether it may use the key's slot, which then holds no other dirty document. A key takes
      * a slot with two consecutive writes to it, so keys that are written once evict nothing.
      */
-    private boolean admitKey(Key key) {
-        int slot = getHomeSlot(key);
-        boolean isRepeated = hashes[2 * slot + 1] == key.hashCode();
-        hashes[2 * slot + 1] = key.hashCode();
-        if (findSlot(key) != MISS) {
-            return true;
-        }
-        if (isRepeated) {
+    private boolean admitKey(int keyHash, boolean isHit) {
+        int slot = getHomeSlot(keyHash);
+        boolean isRepeated = hashes[2 * slot + 1] == keyHash;
+        hashes[2 * slot + 1] = keyHash;
+        if (isRepeated && !isHit) {
             writeBack(1L << slot);
         }
-        return isRepeated;
+        return isHit || isRepeated;
     }
 
     private RecordView encodeRecord(Key key, DocumentMetadata metadata, @Nullable ContentView content) {
@@ -249,15 +243,20 @@ final class CachedDocuments implements Documents {
     }
 
     private int findSlot(Key key) {
-        int slot = getHomeSlot(key);
-        boolean isHit = (occupiedMask & 1L << slot) != 0
-                && hashes[2 * slot] == key.hashCode()
-                && slots.viewDocument(firstSlot + slot).hasKey(key);
-        return isHit ? slot : MISS;
+        int slot = getHomeSlot(key.hashCode());
+        return holdsHash(slot, key.hashCode()) && slots.viewDocument(firstSlot + slot).hasKey(key) ? slot : MISS;
+    }
+
+    private boolean holdsHash(int slot, int keyHash) {
+        return (occupiedMask & 1L << slot) != 0 && hashes[2 * slot] == keyHash;
     }
 
     private boolean holdsAttributes(Key key) {
-        return (inheritingMask & 1L << getHomeSlot(key)) == 0 && findSlot(key) != MISS;
+        return !inheritsAttributes(getHomeSlot(key.hashCode())) && findSlot(key) != MISS;
+    }
+
+    private boolean inheritsAttributes(int slot) {
+        return (inheritingMask & 1L << slot) != 0;
     }
 
     private DocumentMetadata completeMetadata(Key key, DocumentMetadata metadata) {
@@ -272,17 +271,16 @@ final class CachedDocuments implements Documents {
                 : document;
     }
 
-    private void markWritten(Key key, boolean inheritsAttributes) {
-        int slot = getHomeSlot(key);
+    private void markWritten(int keyHash, boolean inheritsAttributes) {
+        int slot = getHomeSlot(keyHash);
         inheritingMask = inheritsAttributes ? inheritingMask | 1L << slot : inheritingMask & ~(1L << slot);
-        hashes[2 * slot] = key.hashCode();
+        hashes[2 * slot] = keyHash;
         occupiedMask |= 1L << slot;
         dirtyMask |= 1L << slot;
         unflushedBytes.addBytes(slots.getDocumentBytes(firstSlot + slot) / ABSORBED_BYTES_DIVISOR);
     }
 
-    private void discardKey(Key key) {
-        int slot = findSlot(key);
+    private void discardSlot(int slot) {
         if (slot != MISS) {
             occupiedMask &= ~(1L << slot);
             dirtyMask &= ~(1L << slot);
@@ -297,7 +295,7 @@ final class CachedDocuments implements Documents {
     }
 
     // The partition comes from the hash's high half.
-    private static int getHomeSlot(Key key) {
-        return key.hashCode() & (SLOT_COUNT - 1);
+    private static int getHomeSlot(int keyHash) {
+        return keyHash & (SLOT_COUNT - 1);
     }
 }

@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.index.EntrySummary;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -101,6 +102,10 @@ final class SegmentBackend implements DocumentBackend {
         private final UnflushedBytes unflushedBytes;
         private final DocumentReader reader;
         private final DocumentScanner scanner;
+        private final EntrySummary summary = new EntrySummary();
+
+        /** The key of {@link #summary}, so that a request's questions take one lookup. Null after any write. */
+        private @Nullable Key summaryKey;
 
         SegmentDocuments(int partition, UnflushedBytes unflushedBytes) {
             this.partition = partition;
@@ -129,12 +134,13 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public int estimateSizeBytes(Key key) {
-            return getIndex().getContentBytes(ScanOrder.getPosition(key), computeFingerprint(key));
+            return getSummary(key).getContentBytes();
         }
 
         @Override
         public @Nullable DocumentMetadata findCachedMetadata(Key key) {
-            return getIndex().findCachedMetadata(ScanOrder.getPosition(key), computeFingerprint(key));
+            summaryKey = key;
+            return getIndex().findCachedMetadata(ScanOrder.getPosition(key), computeFingerprint(key), summary);
         }
 
         @Override
@@ -144,7 +150,7 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public boolean isOnlyLocalAttribute(Key key, String name) {
-            return getIndex().isOnlyLocalAttribute(ScanOrder.getPosition(key), computeFingerprint(key), name);
+            return getSummary(key).isOnlyLocalAttribute(name);
         }
 
         @Override
@@ -164,6 +170,7 @@ final class SegmentBackend implements DocumentBackend {
                         .formatted(record.getPartition(), partition));
             }
             unflushedBytes.addBytes(record.getRecordBytes());
+            summaryKey = null;
             long location = appender.appendRecord(record);
             updateQueue.enqueueRecord(
                     partition, reader.computeFingerprint(record), location, record.hasContent(), record);
@@ -252,6 +259,7 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public void clear() {
+            summaryKey = null;
             getIndex().clear();
         }
 
@@ -259,9 +267,18 @@ final class SegmentBackend implements DocumentBackend {
             ByteWriter head = codec.encodeHead(partition, key, metadata, content);
             byte[] body = (content == null ? Content.EMPTY : content).body();
             unflushedBytes.addBytes((long) head.getSize() + body.length);
+            summaryKey = null;
             long location = appender.appendRecord(head, body);
             updateQueue.enqueueRecord(
                     partition, computeFingerprint(key), location, content != null, codec.viewEncodedHead());
+        }
+
+        private EntrySummary getSummary(Key key) {
+            if (summaryKey == null || !key.equals(summaryKey)) {
+                getIndex().readSummary(ScanOrder.getPosition(key), computeFingerprint(key), summary);
+                summaryKey = key;
+            }
+            return summary;
         }
 
         private @Nullable IndexEntry findReadableEntry(Key key, boolean includesContent) {
@@ -277,6 +294,7 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         private void setLocation(Key key, long location) {
+            summaryKey = null;
             updateQueue.enqueueEntry(partition, ScanOrder.getPosition(key), computeFingerprint(key), location);
         }
 

@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.PartitionIndex;
@@ -138,13 +139,13 @@ final class SegmentCompactor implements AutoCloseable {
         long previousRank = 0;
         int offset = 0;
         while (offset <= Math.min(segment.getLastRecordOffset(), ORDER_SAMPLE_BYTES)) {
-            RecordCodec.RawRecord record = readRecordIfIntact(segment, offset);
-            long rank = record == null ? -1 : record.partition() * ScanOrder.END + ScanOrder.getPosition(record.key());
+            RecordView record = viewHeadIfIntact(segment, offset);
+            long rank = record == null ? -1 : record.getPartition() * ScanOrder.END + ScanOrder.getPosition(record);
             if (record == null || rank < previousRank) {
                 return false;
             }
             previousRank = rank;
-            offset += record.sizeBytes();
+            offset += record.getRecordBytes();
         }
         return true;
     }
@@ -208,22 +209,22 @@ final class SegmentCompactor implements AutoCloseable {
         List<RecordMoves> records = createMovesPerPartition();
         int offset = 0;
         while (offset <= source.getLastRecordOffset()) {
-            RecordCodec.RawRecord record = readRecordIfIntact(source, offset);
+            RecordView record = viewHeadIfIntact(source, offset);
             if (record == null) {
                 break;
             }
-            int recordBytes = record.sizeBytes();
+            int recordBytes = record.getRecordBytes();
             long location = Location.encodeLocation(source.getId(), offset, recordBytes);
-            records.get(record.partition()).addRecord(ScanOrder.getPosition(record.key()), location);
+            records.get(record.getPartition()).addRecord(ScanOrder.getPosition(record), location);
             offset += recordBytes;
             dutyCycle.pauseIfDue();
         }
         return records;
     }
 
-    private RecordCodec.@Nullable RawRecord readRecordIfIntact(Segment segment, int offset) {
+    private @Nullable RecordView viewHeadIfIntact(Segment segment, int offset) {
         try {
-            return codec.readRawRecord(segment, offset);
+            return codec.viewHeadAt(segment, offset);
         } catch (CorruptionException _) {
             return null;
         }

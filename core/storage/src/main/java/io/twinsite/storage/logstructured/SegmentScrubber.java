@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubProgress;
@@ -173,12 +174,13 @@ final class SegmentScrubber {
         boolean hasChangedIndex = false;
         int offset = 0;
         while (offset <= segment.getLastRecordOffset()) {
-            RecordCodec.RawRecord record = codec.readRawRecord(onDisk, offset);
+            RecordView head = codec.viewHeadAt(onDisk, offset);
+            int recordBytes = head.getRecordBytes();
+            long position = ScanOrder.getPosition(head);
+            PartitionIndex index = indexes.get(head.getPartition());
             codec.verifyBody(onDisk, offset);
-            int recordBytes = record.sizeBytes();
             long location = Location.encodeLocation(segment.getId(), offset, recordBytes);
-            PartitionIndex index = indexes.get(record.partition());
-            if (index.isRecordLive(ScanOrder.getPosition(record.key()), location)) {
+            if (index.isRecordLive(position, location)) {
                 liveBytes += Location.getRoundedBytes(location);
                 hasChangedIndex |= segment.isRecovered()
                         && index.restoreVersionState(location, codec.viewStoredHead(onDisk, location));

@@ -45,9 +45,6 @@ public final class RecordCodec {
     private int headBytes;
     private int bodyBytes;
 
-    /** The identity and the size of a record whose head was verified. */
-    public record RawRecord(int partition, Key key, int sizeBytes) {}
-
     /** Returns a record's head, which is valid until the next call. The body of {@code content} must follow it. */
     public ByteWriter encodeHead(int partition, Key key, DocumentMetadata metadata, @Nullable Content content) {
         writer.clear();
@@ -101,10 +98,9 @@ public final class RecordCodec {
         return viewStoredHead(segment, location).getKey();
     }
 
-    /** Verifies only the head. The caller has loaded the record with {@link Segment#loadPrefix}. */
-    public RawRecord readRawRecord(Segment segment, int offset) {
-        RecordView head = readHead(segment, offset, Location.MAX_SEGMENT_BYTES);
-        return new RawRecord(head.getPartition(), head.getKey(), headBytes + bodyBytes);
+    /** Like {@link #viewStoredHead}, without an index entry. The caller has called {@link Segment#loadPrefix}. */
+    public RecordView viewHeadAt(Segment segment, int offset) {
+        return readHead(segment, offset, Location.MAX_SEGMENT_BYTES);
     }
 
     /**
@@ -114,18 +110,18 @@ public final class RecordCodec {
      */
     public long copyRecord(Segment source, long location, int partition, long position, Segment output) {
         int offset = Location.getOffset(location);
-        RawRecord record = readRawRecord(source, offset);
+        RecordView head = viewHeadAt(source, offset);
         if (!matchesLocation(source, location)
-                || record.partition() != partition
-                || ScanOrder.getPosition(record.key()) != position) {
+                || head.getPartition() != partition
+                || ScanOrder.getPosition(head) != position) {
             throw source.reportDamage(offset);
         }
         // The copy consists of the verified bytes, because a second read of the mapping could return others.
-        MemorySegment copy = output.getData().asSlice(output.getAppendOffset(), record.sizeBytes());
+        MemorySegment copy = output.getData().asSlice(output.getAppendOffset(), head.getRecordBytes());
         MemorySegment.copy(headBuffer, 0, copy, JAVA_BYTE, 0, headBytes);
         copy.set(INT, 0, headChecksum);
         readBody(source, offset, copy);
-        return bindRecord(output, output.commitRecord(record.sizeBytes()));
+        return bindRecord(output, output.commitRecord(head.getRecordBytes()));
     }
 
     /** Binds the record just appended at {@code location}, if {@code segment} binds its records. Returns {@code location}. */
@@ -138,7 +134,7 @@ public final class RecordCodec {
         return location;
     }
 
-    /** Verifies the body of the record at {@code offset}, which the last call must have read. */
+    /** Verifies the body of the record at {@code offset}, which the last call must have read. Overwrites its view. */
     public void verifyBody(Segment segment, int offset) {
         readBody(segment, offset, null);
     }
