@@ -323,8 +323,9 @@ final class PartitionLeader {
             return refusal;
         }
         context.countEvent(StoreCounter.READS);
-        var document =
-                get.includeBody() ? documents.getDocument(get.key()) : documents.getDocumentWithoutBody(get.key());
+        var document = get.omitsAttributes()
+                ? documents.getDocumentWithoutAttributes(get.key())
+                : get.includeBody() ? documents.getDocument(get.key()) : documents.getDocumentWithoutBody(get.key());
         if (document == null) {
             return locks.createReadResponse(get.key(), null);
         }

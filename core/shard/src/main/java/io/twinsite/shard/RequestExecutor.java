@@ -74,10 +74,13 @@ final class RequestExecutor implements AdmissionController.Host {
     @Override
     public boolean prefetchDocument(Request request, Runnable onLoaded) {
         Partition partition = findPartition(request.key());
-        return partition != null
-                && partition.isAcceptingRequests()
-                && partition.needsRead(request)
-                && getDocuments(request.key()).prefetchDocument(request.key(), mayReadContent(request), onLoaded);
+        if (partition == null || !partition.isAcceptingRequests() || !partition.needsRead(request)) {
+            return false;
+        }
+        DocumentTable documents = getDocuments(request.key());
+        return (request instanceof Request.Get get && get.omitsAttributes())
+                ? documents.prefetchContent(request.key(), onLoaded)
+                : documents.prefetchDocument(request.key(), mayReadContent(request), onLoaded);
     }
 
     @Override

@@ -43,6 +43,11 @@ public interface DocumentTable {
     @Nullable
     Document getDocumentWithoutBody(Key key);
 
+    /** Like {@link #getDocument}, with metadata that may be that of {@link #findCachedMetadata}. Usually reads one record. */
+    default @Nullable Document getDocumentWithoutAttributes(Key key) {
+        return getDocument(key);
+    }
+
     /** Returns at least the stored size of the body and the user attributes of {@code key}, or 0 if it is absent. */
     int estimateSizeBytes(Key key);
 
@@ -84,6 +89,11 @@ public interface DocumentTable {
      * @return false if the caller should read at once
      */
     boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded);
+
+    /** Like {@link #prefetchDocument}, if only {@link #getDocumentWithoutAttributes} follows. */
+    default boolean prefetchContent(Key key, Runnable onLoaded) {
+        return prefetchDocument(key, /* includesContent= */ true, onLoaded);
+    }
 
     /** Removes and returns a position at which a read, the scrub or compaction found a damaged record. */
     default OptionalLong pollDamagedPosition() {

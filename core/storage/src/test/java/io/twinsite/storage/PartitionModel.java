@@ -149,6 +149,14 @@ public final class PartitionModel {
             assertThat(table.getDocumentWithoutBody(key))
                     .isEqualTo(new Document(
                             key, previous.metadata(), previous.content().omitBody()));
+            Document partial = table.getDocumentWithoutAttributes(key);
+            assertThat(partial.content()).isEqualTo(previous.content());
+            assertThat(partial.metadata())
+                    .extracting(DocumentMetadata::version, DocumentMetadata::vector, DocumentMetadata::cas)
+                    .containsExactly(
+                            previous.metadata().version(),
+                            previous.metadata().vector(),
+                            previous.metadata().cas());
             assertThat(table.estimateSizeBytes(key))
                     .isGreaterThanOrEqualTo(previous.content().getSizeBytes());
         }

@@ -83,7 +83,7 @@ final class RequestDecoder {
             case KvOpcode.GET_AND_LOCK -> decodeLock(frame, key);
             case KvOpcode.GET -> {
                 requireOnlyExtras(frame, 0);
-                yield new Request.Get(key, true);
+                yield Request.Get.ofContent(key);
             }
             case KvOpcode.GET_METADATA -> {
                 requireOnlyExtras(frame, Math.min(frame.extras().length, 1));

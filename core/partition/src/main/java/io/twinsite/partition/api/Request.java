@@ -7,8 +7,22 @@ import java.util.Objects;
 public sealed interface Request {
     Key key();
 
-    /** A linearizable read. Answered with {@link Response.Found}, for a tombstone too. */
-    record Get(Key key, boolean includeBody) implements Request {}
+    /**
+     * A linearizable read. Answered with {@link Response.Found}, for a tombstone too.
+     *
+     * @param omitsAttributes whether the result may lack the local attributes and the change sequence, which saves an
+     *     imported document a second disk read
+     */
+    record Get(Key key, boolean includeBody, boolean omitsAttributes) implements Request {
+        public Get(Key key, boolean includeBody) {
+            this(key, includeBody, false);
+        }
+
+        /** Reads the content, the version, the vector and the CAS. */
+        public static Get ofContent(Key key) {
+            return new Get(key, /* includeBody= */ true, /* omitsAttributes= */ true);
+        }
+    }
 
     /**
      * A write or an import. Answered with {@link Response.Written} when it is applied, which a lock delays.

@@ -1,6 +1,5 @@
 package io.twinsite.storage.index;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinsite.model.ByteReader;
@@ -9,6 +8,7 @@ import io.twinsite.model.RecordView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a one-byte ID to each of the first names that is the only local attribute of one of a partition's documents. */
 final class AttributeNames {

@@ -85,6 +85,15 @@ public record IndexEntry(
         return inheritsAttributes ? contentLocation : metadataLocation;
     }
 
+    /** Returns the entry as if its content record were its only one. */
+    public IndexEntry omitMetadataRecord() {
+        return new IndexEntry(position, fingerprint, contentLocation, contentLocation, false);
+    }
+
+    public boolean hasSeparateContent() {
+        return hasSeparateContent(metadataLocation, contentLocation);
+    }
+
     /** Returns whether the entry has metadata but no content record. */
     public boolean lacksContent() {
         return contentLocation == Location.NONE;

@@ -99,6 +99,14 @@ final class CachedDocuments implements Documents {
     }
 
     @Override
+    public @Nullable Document getDocumentWithoutAttributes(Key key) {
+        int slot = findSlot(key);
+        return slot == MISS
+                ? backing.getDocumentWithoutAttributes(key)
+                : slots.viewDocument(firstSlot + slot).decodeDocument();
+    }
+
+    @Override
     public int estimateSizeBytes(Key key) {
         int slot = findSlot(key);
         return slot == MISS ? backing.estimateSizeBytes(key) : slots.getDocumentBytes(firstSlot + slot);
@@ -164,6 +172,11 @@ final class CachedDocuments implements Documents {
     @Override
     public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
         return !holdsAttributes(key) && backing.prefetchDocument(key, includesContent, onLoaded);
+    }
+
+    @Override
+    public boolean prefetchContent(Key key, Runnable onLoaded) {
+        return findSlot(key) == MISS && backing.prefetchContent(key, onLoaded);
     }
 
     @Override
@@ -244,7 +257,10 @@ final class CachedDocuments implements Documents {
 
     private int findSlot(Key key) {
         int slot = getHomeSlot(key.hashCode());
-        return holdsHash(slot, key.hashCode()) && slots.viewDocument(firstSlot + slot).hasKey(key) ? slot : MISS;
+        return holdsHash(slot, key.hashCode())
+                        && slots.viewDocument(firstSlot + slot).hasKey(key)
+                ? slot
+                : MISS;
     }
 
     private boolean holdsHash(int slot, int keyHash) {

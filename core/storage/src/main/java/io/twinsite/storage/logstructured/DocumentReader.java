@@ -89,7 +89,7 @@ final class DocumentReader {
                 .hashBytesToLong(record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
     }
 
-    private Content readContent(Key key, IndexEntry entry, boolean includesBody) {
+    Content readContent(Key key, IndexEntry entry, boolean includesBody) {
         try {
             return readContentAt(key, entry.contentLocation(), includesBody);
         } catch (CorruptionException exception) {

@@ -1,6 +1,5 @@
 package io.twinsite.storage.logstructured;
 
-import io.twinsite.storage.index.EntrySummary;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
@@ -13,6 +12,7 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend;
 import io.twinsite.storage.engine.UnflushedBytes;
+import io.twinsite.storage.index.EntrySummary;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexFlusher;
 import io.twinsite.storage.index.IndexUpdateQueue;
@@ -133,6 +133,19 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public @Nullable Document getDocumentWithoutAttributes(Key key) {
+            IndexEntry entry = findEntry(key);
+            if (entry == null) {
+                return null;
+            }
+            DocumentMetadata metadata = findSubstituteMetadata(entry);
+            loader.requireEntry(metadata == null ? entry : entry.omitMetadataRecord(), /* includesContent= */ true);
+            return metadata == null
+                    ? reader.readDocument(key, entry, /* includesContent= */ true)
+                    : new Document(key, metadata, reader.readContent(key, entry, /* includesBody= */ true));
+        }
+
+        @Override
         public int estimateSizeBytes(Key key) {
             return getSummary(key).getContentBytes();
         }
@@ -198,6 +211,16 @@ final class SegmentBackend implements DocumentBackend {
         public boolean prefetchDocument(Key key, boolean includesContent, Runnable onLoaded) {
             IndexEntry entry = findEntry(key);
             return entry != null && loader.prefetchEntry(entry, includesContent, onLoaded);
+        }
+
+        @Override
+        public boolean prefetchContent(Key key, Runnable onLoaded) {
+            IndexEntry entry = findEntry(key);
+            return entry != null
+                    && loader.prefetchEntry(
+                            findSubstituteMetadata(entry) == null ? entry : entry.omitMetadataRecord(),
+                            /* includesContent= */ true,
+                            onLoaded);
         }
 
         @Override
@@ -271,6 +294,13 @@ final class SegmentBackend implements DocumentBackend {
             long location = appender.appendRecord(head, body);
             updateQueue.enqueueRecord(
                     partition, computeFingerprint(key), location, content != null, codec.viewEncodedHead());
+        }
+
+        /** Returns the version state if it spares the read of a second record, and otherwise null. */
+        private @Nullable DocumentMetadata findSubstituteMetadata(IndexEntry entry) {
+            return entry.hasSeparateContent()
+                    ? getIndex().findVersionState(entry.position(), entry.fingerprint())
+                    : null;
         }
 
         private EntrySummary getSummary(Key key) {

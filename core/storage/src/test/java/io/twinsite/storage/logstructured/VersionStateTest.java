@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionStateTest {
     private static final long TICK = 1 << 16;
@@ -138,6 +139,29 @@ class VersionStateTest {
             assertCacheIsExact(table, document.key(), document);
             assertThat(table.getDocument(document.key())).isEqualTo(document);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 5000})
+    void readsOneRecordForContentOfImportedDocument(int bodyBytes) {
+        Document document = createDocument(createKey(0), NOW, bodyBytes);
+        DocumentMetadata imported = createDocument(createKey(0), NOW + TICK, 0).metadata();
+        engine.putDocument(document);
+        engine.getDocuments(document.key()).putMetadata(document.key(), imported);
+        engine.flushShards();
+        engine.close();
+        engine = new SimulatedEngine(disks);
+        engine.getEnvironment().evictPages();
+        DocumentTable table = engine.getDocuments(document.key());
+
+        assertThat(table.prefetchContent(document.key(), () -> {})).isTrue();
+        engine.runFor(Duration.ofMillis(20));
+        Document actual = table.getDocumentWithoutAttributes(document.key());
+
+        assertThat(actual.content()).isEqualTo(document.content());
+        assertThat(actual.metadata().cas()).isEqualTo(imported.cas());
+        assertThat(engine.getEnvironment().getBackgroundReads().getCount()).isOne();
+        assertThat(engine.getEnvironment().takeBlockingReads()).isEmpty();
     }
 
     private Key putAttributes(int index, Attributes attributes) {

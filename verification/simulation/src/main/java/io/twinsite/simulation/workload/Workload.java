@@ -166,7 +166,8 @@ public final class Workload {
 
     private void startTransaction(SimulatedClient client, Key key) {
         switch (scheduler.pickElement(transactionCodes)) {
-            case 0, 1, 2, 3 -> client.sendRequest(new Request.Get(key, true), _ -> {});
+            case 0, 1 -> client.sendRequest(Request.Get.ofContent(key), _ -> {});
+            case 2, 3 -> client.sendRequest(new Request.Get(key, true), _ -> {});
             case 4 ->
                 sendWrite(
                         client,
