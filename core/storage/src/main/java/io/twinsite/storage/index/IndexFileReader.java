@@ -1,5 +1,7 @@
 package io.twinsite.storage.index;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static io.twinsite.storage.disk.Disk.BLOCK_BYTES;
 import static io.twinsite.storage.disk.ParityStripe.STRIPE_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -18,6 +20,7 @@ import java.util.function.LongConsumer;
 
 /** Reads and verifies index files for one thread. It bypasses the page cache, because nothing is read twice. */
 final class IndexFileReader implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IndexFileReader.class);
     private static final int MAX_READ_BYTES = 1 << 20;
 
     private final SegmentDisk disk;
@@ -53,11 +56,17 @@ final class IndexFileReader implements AutoCloseable {
 
     /** Reports the file as damaged unless it and its parity agree on the stripe at {@code offset}. */
     void verifyStripe(IndexFiles.FileExtent file, long offset) {
-        ParityStripe stripe = readStripe(file.fileNumber(), offset);
-        if (stripe.getCoveredBytes() < Math.min(STRIPE_BYTES, file.sizeBytes() - offset)
-                || !stripe.findDamagedSectors(stripeBytes).isEmpty()) {
-            damageListener.accept(file.fileNumber());
+        try {
+            ParityStripe stripe = readStripe(file.fileNumber(), offset);
+            if (stripe.getCoveredBytes() >= Math.min(STRIPE_BYTES, file.sizeBytes() - offset)
+                    && stripe.findDamagedSectors(stripeBytes).isEmpty()) {
+                return;
+            }
+        } catch (StorageException failure) {
+            // Whatever the cause, the next start may not be able to read the file either.
+            LOGGER.warn("cannot scrub an index file: fileNumber={}", file.fileNumber(), failure);
         }
+        damageListener.accept(file.fileNumber());
     }
 
     /** Frees the buffers. A later read allocates them again. */
