@@ -114,7 +114,7 @@ Sorting the log after 10 minutes brings the export of five partitions to 0.02 re
    entry: snapshots, repairs, and merged documents of the write-back cache. Stored segments need no conversion.
 4. **A log segment is freed** once it has no live record, every shard has flushed, and Raft's retention has passed it. The cleaner skips
    the segments that Raft retains, unless the disk is full. The experiment skipped 0.12 writes per key, or 5 minutes.
-5. **The cleaner writes plain, sorted segments** as `SegmentCompactor` does, and merges imports with `RecordWriter.writeMerged`. It must
+5. **The cleaner writes plain, sorted segments** and merges imports, as `SegmentCompactor` does. It must
    work at twice the live size: at 1.5 both designs miss the target.
 6. **Sorting uses idle disk time,** and scans that need it, as `SegmentSorter` does. A node below its peak then converges on the flush's
    layout, and only a node at its peak writes once.
@@ -125,11 +125,12 @@ Sorting the log after 10 minutes brings the export of five partitions to 0.02 re
    or write through the page cache if the sync's latency allows it.
 9. **A lost sector** goes both ways: to the recovery of the Raft logs that it may cover, and to the repair of the records that the index has there.
 
-Two parts need no new format, and are in the engine:
+Three parts need no new format, and are in the engine:
 
 | Change | Gain |
 |---|---|
 | Compaction waits for 1.9 times the live size, not 1.5, on a disk with room | In the experiment, 1.1 to 1.9 KB less copying per uniform write between 1.5 and 2.0. Not measured in a cluster |
+| Compaction merges an import with its document | A moved document takes 395 bytes and one record, not 461 and two. The next put that inherits its attributes keeps the old body live until the next import |
 | A KV get takes its version and CAS from the index | One read of an imported document, not two |
 
 ## Wrong guesses

@@ -1,7 +1,5 @@
 package io.twinsite.storage.index;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static io.twinsite.storage.disk.Disk.BLOCK_BYTES;
 import static io.twinsite.storage.disk.ParityStripe.STRIPE_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -17,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and verifies index files for one thread. It bypasses the page cache, because nothing is read twice. */
 final class IndexFileReader implements AutoCloseable {

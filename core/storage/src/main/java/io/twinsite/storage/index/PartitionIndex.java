@@ -90,6 +90,14 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return tryReadEntryOfRecord(position, location);
     }
 
+    /** Returns whether an entry at {@code position} has all of its metadata in one record, and its content in the other. */
+    public synchronized boolean isImportOfRecord(long position, long metadataLocation, long contentLocation) {
+        return tryReadEntryOfRecord(position, metadataLocation)
+                && current.metadataLocation == metadataLocation
+                && current.contentLocation == contentLocation
+                && !current.inheritsAttributes;
+    }
+
     /**
      * Takes the version state from {@code head}, the verified record at {@code location}, if that is live. Returns whether
      * this changed the entry.

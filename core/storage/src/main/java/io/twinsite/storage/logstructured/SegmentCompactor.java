@@ -5,6 +5,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.index.RecordMoves;
+import io.twinsite.storage.segment.ImportMerger;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.NativeMemory;
 import io.twinsite.storage.segment.RecordCodec;
@@ -35,6 +36,7 @@ final class SegmentCompactor implements AutoCloseable {
     private final SegmentTable segments;
     private final List<PartitionIndex> indexes;
     private final RecordCodec codec = new RecordCodec();
+    private final ImportMerger merger;
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
     private final MemorySegment outputBuffer = NativeMemory.allocateMemory(Location.MAX_SEGMENT_BYTES);
     private final Map<Segment, Long> copiedBytesBySource = new HashMap<>();
@@ -45,12 +47,13 @@ final class SegmentCompactor implements AutoCloseable {
     SegmentCompactor(SegmentTable segments, List<PartitionIndex> indexes) {
         this.segments = segments;
         this.indexes = indexes;
+        this.merger = new ImportMerger(segments, codec);
         this.dutyCycle = new DutyCycle(segments.getClock(), MIN_WORK_FRACTION);
     }
 
     /**
      * Leaves the sealed {@code sources}, whose live records must fit in one segment, without live records. The copy is
-     * sorted by partition and scan position.
+     * sorted by partition and scan position, and has one record for a document whose import is in the sources too.
      *
      * @param workFraction the share of one CPU to use
      * @return false if the disk had no space for the copy; nothing has moved then
@@ -185,22 +188,71 @@ final class SegmentCompactor implements AutoCloseable {
     }
 
     private void copyRecords(int partition, RecordMoves moves, Segment output, DamageReport report) {
-        for (int index = 0; index < moves.getCount(); index++) {
-            long location = moves.getOldLocation(index);
-            long position = moves.getPosition(index);
-            try {
-                Segment source = segments.getSegment(location);
-                if (source.isRecovered()) {
-                    indexes.get(partition).restoreVersionState(location, codec.viewStoredHead(source, location));
-                }
-                moves.setNewLocation(index, codec.copyRecord(source, location, partition, position, output));
-            } catch (CorruptionException _) {
-                // The record stays in its segment until a repair or a write replaces it.
-                moves.setNewLocation(index, location);
-                damagedBytes += Location.getRoundedBytes(location);
-                report.addRecord(partition, position);
+        int index = 0;
+        while (index < moves.getCount()) {
+            if (tryMergeImport(partition, moves, index, output)) {
+                index += 2;
+            } else {
+                copyRecord(partition, moves, index++, output, report);
             }
             dutyCycle.pauseIfDue();
+        }
+    }
+
+    private void copyRecord(int partition, RecordMoves moves, int index, Segment output, DamageReport report) {
+        long location = moves.getOldLocation(index);
+        long position = moves.getPosition(index);
+        try {
+            restoreVersionState(partition, location);
+            moves.setNewLocation(
+                    index, codec.copyRecord(segments.getSegment(location), location, partition, position, output));
+        } catch (CorruptionException _) {
+            // The record stays in its segment until a repair or a write replaces it.
+            moves.setNewLocation(index, location);
+            damagedBytes += Location.getRoundedBytes(location);
+            report.addRecord(partition, position);
+        }
+    }
+
+    /**
+     * Gives the moves at {@code index} and after it one copy, if they are a document and its import. That copy can stand
+     * for either record alone, so a write may replace the other before the relocation.
+     */
+    private boolean tryMergeImport(int partition, RecordMoves moves, int index, Segment output) {
+        long position = moves.getPosition(index);
+        if (index + 1 == moves.getCount() || moves.getPosition(index + 1) != position) {
+            return false;
+        }
+        long first = moves.getOldLocation(index);
+        long second = moves.getOldLocation(index + 1);
+        long location = mergeRecords(partition, position, first, second, output);
+        if (location == Location.NONE) {
+            location = mergeRecords(partition, position, second, first, output);
+        }
+        moves.setNewLocation(index, location);
+        moves.setNewLocation(index + 1, location);
+        return location != Location.NONE;
+    }
+
+    /** Returns {@link Location#NONE} if it has written nothing. */
+    private long mergeRecords(
+            int partition, long position, long metadataLocation, long contentLocation, Segment output) {
+        if (!indexes.get(partition).isImportOfRecord(position, metadataLocation, contentLocation)) {
+            return Location.NONE;
+        }
+        try {
+            restoreVersionState(partition, metadataLocation);
+            return merger.mergeRecords(metadataLocation, contentLocation, partition, position, output);
+        } catch (CorruptionException _) {
+            // The separate copies save the intact record, and report the other.
+            return Location.NONE;
+        }
+    }
+
+    private void restoreVersionState(int partition, long location) {
+        Segment source = segments.getSegment(location);
+        if (source.isRecovered()) {
+            indexes.get(partition).restoreVersionState(location, codec.viewStoredHead(source, location));
         }
     }
 

@@ -124,6 +124,18 @@ public final class RecordCodec {
         return bindRecord(output, output.commitRecord(head.getRecordBytes()));
     }
 
+    /** Copies the record at {@code location} to {@code target}, verifies the copy, and makes {@code view} view it. */
+    void readRecord(Segment segment, long location, byte[] target, RecordView view) {
+        int offset = Location.getOffset(location);
+        int recordBytes = viewStoredHead(segment, location).getRecordBytes();
+        copyBytes(segment, offset, target, recordBytes);
+        // A second read of the mapping could return other bytes than the verified ones.
+        if (RecordFormat.computeHeadChecksum(target, 0, headBytes) != headChecksum
+                || !view.wrapHead(target, 0, recordBytes).isBodyIntact()) {
+            throw segment.reportDamage(offset);
+        }
+    }
+
     /** Binds the record just appended at {@code location}, if {@code segment} binds its records. Returns {@code location}. */
     static long bindRecord(Segment segment, long location) {
         if (segment.bindsRecords()) {

@@ -149,10 +149,9 @@ public final class Segment {
     }
 
     /** Copies a record into the buffer and returns its location. */
-    long appendRecord(MemorySegment head, byte[] body) {
-        MemorySegment.copy(head, 0, data, appendOffset, head.byteSize());
-        MemorySegment.copy(body, 0, data, JAVA_BYTE, appendOffset + head.byteSize(), body.length);
-        return commitRecord((int) head.byteSize() + body.length);
+    long appendRecord(byte[] record, int recordBytes) {
+        MemorySegment.copy(record, 0, data, JAVA_BYTE, appendOffset, recordBytes);
+        return commitRecord(recordBytes);
     }
 
     /** Accepts the record that the caller wrote at the append offset, and returns its location. */

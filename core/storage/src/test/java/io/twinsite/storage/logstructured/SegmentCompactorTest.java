@@ -7,6 +7,7 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexUpdateQueue;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.FrozenChanges;
@@ -65,6 +66,14 @@ class SegmentCompactorTest {
             assertThat(sources).extracting(Segment::getLiveBytes).containsOnly(0L);
             sources.forEach(source -> segments.retireSegment(source, 0));
             assertThat(readDocuments(segments, index)).containsExactlyInAnyOrderElementsOf(expected);
+            // An import is merged if both of its records are in the sources. The open segment holds the last ones.
+            long unmergedCount = index.listEntries(0, Integer.MAX_VALUE).stream()
+                    .filter(IndexEntry::hasSeparateContent)
+                    .count();
+            assertThat(unmergedCount)
+                    .isBetween(
+                            expectsIndexScan ? 1L : KEY_COUNT / 2,
+                            expectsIndexScan ? KEY_COUNT / 2 * 3 / 4L : KEY_COUNT / 2);
         }
     }
 

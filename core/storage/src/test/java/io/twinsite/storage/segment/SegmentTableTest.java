@@ -125,6 +125,6 @@ class SegmentTableTest {
     }
 
     private static long appendRecord(Segment segment, String content) {
-        return segment.appendRecord(MemorySegment.ofArray(content.getBytes(US_ASCII)), new byte[0]);
+        return segment.appendRecord(content.getBytes(US_ASCII), content.length());
     }
 }
