@@ -40,3 +40,10 @@ stays. The tests that wrote old formats through the product now store those rows
 
 Two map tests had run only at version 1 or 2, and failed at version 3 for a correct reason: the first tick starts an epoch, and so
 does the removal of an isolated node from the map.
+
+## The upgrade test
+
+Its first form kept 500 documents locked while each site was stopped. In 952,098 acknowledged writes the checker found nothing against
+P1, P2, P3 or P5, but 70 late and 109 unconfirmed deferred writes, at up to 40 s. P4's deadline counts from the return of a majority,
+which `bench` cannot see. The test now stops the sites under a load without locks, and checks P4 in a separate run between the two
+upgrades, with a link cut and two kills. The data fixtures cover a lock and its queue that outlast an upgrade.
