@@ -11,6 +11,8 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.Site;
+import io.twinsite.model.StreamOffer;
+import io.twinsite.model.StreamPosition;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.AttributeEdit;
@@ -218,6 +220,36 @@ class ColdReadTest {
 
         scenario.waitUntil(() -> sumStatuses(WEST, PartitionStatus::checkpoint) > 2 * DOCUMENT_COUNT
                 && listLeaders(WEST).allMatch(leader -> getStatus(leader).recoveryState() == RecoveryState.NONE));
+    }
+
+    /** The second offer has trimmed beyond the checkpoint, so west reads the end of the stream that the first replaced. */
+    @Test
+    void answersOfferOfCopyFromReplacedStream() {
+        putDocuments(EAST);
+        waitForReplication();
+        var _ = scenario.cutLink();
+        Replica leader = listLeaders(WEST).findFirst().orElseThrow();
+        long checkpoint = getStatus(leader).checkpoint();
+        long generationStep = 1L << Integer.SIZE;
+        long branchId = 100 * generationStep;
+        openStream(leader, new StreamOffer(generationStep, StreamOffer.INITIAL_STREAM_ID, branchId, 0, 0));
+
+        evictPages();
+        StreamPosition position = openStream(
+                leader,
+                new StreamOffer(2 * generationStep, StreamOffer.INITIAL_STREAM_ID, branchId, checkpoint, checkpoint));
+
+        assertThat(position.checkpoint()).isPositive().isEqualTo(checkpoint);
+    }
+
+    private StreamPosition openStream(Replica leader, StreamOffer offer) {
+        var position = new AtomicReference<StreamPosition>();
+        leader.process()
+                .deliverInput(
+                        leader.group().partition(),
+                        _ -> leader.partition().getInboundStream().openStream(offer, position::set));
+        scenario.waitUntil(() -> position.get() != null);
+        return position.get();
     }
 
     @Test

@@ -51,9 +51,6 @@ public final class InboundBranches {
      * trimmed sequence means that this side has received another fork than the source's.
      */
     public long findSharedSequence(StreamOffer offer) {
-        if (offer.streamId() <= state.getValue(HeaderField.INBOUND_STREAM_ID)) {
-            return offer.startSequence();
-        }
         // If the checkpoint comes from a stream that the source has forgotten, any retained entry may be new.
         boolean isSharedStream = state.getValue(HeaderField.RECEIVED_STREAM_ID) <= offer.verifiedStreamId();
         long sharedSequence = tree.findSharedSequence(

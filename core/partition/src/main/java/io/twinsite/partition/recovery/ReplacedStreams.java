@@ -25,21 +25,21 @@ public final class ReplacedStreams {
 
     /** Stores the present inbound stream's checkpoint, unless it may have skipped mutations that this side lost. */
     public void recordFinalCheckpoint() {
-        long checkpoint = state.getValue(HeaderField.CHECKPOINT);
-        if (checkpoint > 0 && !merge.isIncomplete()) {
+        StreamPosition position = findPresentPosition();
+        if (position != null) {
             state.putRecord(
                     Table.REPLACED_STREAMS,
-                    encodeLong(state.getValue(HeaderField.INBOUND_STREAM_ID)),
+                    encodeLong(position.streamId()),
                     ByteBuffer.allocate(2 * Long.BYTES)
-                            .putLong(checkpoint)
-                            .putLong(state.getValue(HeaderField.INBOUND_BRANCH_ID))
+                            .putLong(position.checkpoint())
+                            .putLong(position.branchId())
                             .array());
         }
     }
 
     /** Returns whether this side had received, under a replaced ID, the mutations that {@code source} has trimmed. */
     public boolean hasReceivedTrimmedMutations(StreamOffer source) {
-        StreamPosition position = findFinalPosition(source.verifiedStreamId());
+        StreamPosition position = findFinalPosition(source);
         return position != null
                 && BranchTree.ofInboundStream(state)
                                 .findSharedSequence(
@@ -47,14 +47,32 @@ public final class ReplacedStreams {
                         >= source.trimmedSequence();
     }
 
-    /** Returns whether the replaced stream {@code streamId} is known to have ended here before {@code sequence}. */
-    public boolean hasMissedSequence(long streamId, long sequence) {
-        StreamPosition position = findFinalPosition(streamId);
-        return position != null && position.checkpoint() < sequence;
+    /** Returns whether the verified stream of {@code source} is known to have ended here before its trimmed sequence. */
+    public boolean hasMissedTrimmedMutations(StreamOffer source) {
+        StreamPosition position = findFinalPosition(source);
+        return position != null && position.checkpoint() < source.trimmedSequence();
+    }
+
+    /** Returns the end of the verified stream of {@code source}. The present stream has no row until it is replaced. */
+    private @Nullable StreamPosition findFinalPosition(StreamOffer source) {
+        long presentStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
+        return source.verifiedStreamId() == presentStreamId && source.streamId() > presentStreamId
+                ? findPresentPosition()
+                : findStoredPosition(source.verifiedStreamId());
+    }
+
+    private @Nullable StreamPosition findPresentPosition() {
+        long checkpoint = state.getValue(HeaderField.CHECKPOINT);
+        return checkpoint > 0 && !merge.isIncomplete()
+                ? new StreamPosition(
+                        state.getValue(HeaderField.INBOUND_STREAM_ID),
+                        state.getValue(HeaderField.INBOUND_BRANCH_ID),
+                        checkpoint)
+                : null;
     }
 
     // The rows of release 0.3.0 have no branch.
-    private @Nullable StreamPosition findFinalPosition(long streamId) {
+    private @Nullable StreamPosition findStoredPosition(long streamId) {
         byte[] value = state.getRecord(Table.REPLACED_STREAMS, encodeLong(streamId));
         if (value == null) {
             return null;

@@ -60,6 +60,15 @@ public final class InboundStream {
     private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
 
+    /**
+     * What the stored rows say about an offer. They are read before the handshake's first effect, so that it can be retried.
+     *
+     * @param checkpoint the sequence up to which this side holds the offered stream
+     * @param hasRegressed whether this side has lost mutations that the source has trimmed
+     * @param hasMissedMutations whether the source's verified stream ended here before its trimmed sequence
+     */
+    private record OfferAssessment(long checkpoint, boolean hasRegressed, boolean hasMissedMutations) {}
+
     public InboundStream(
             LeaderState state,
             DocumentWriter documents,
@@ -92,17 +101,17 @@ public final class InboundStream {
             if (!isConfirmed || state.isClosed()) {
                 return;
             }
-            Long sharedSequence = handshakeReader.tryRead(() -> inboundBranches.findSharedSequence(offer));
-            if (sharedSequence != null) {
-                answerOffer(offer, sharedSequence, callback);
+            OfferAssessment assessment = handshakeReader.tryRead(() -> assessOffer(offer));
+            if (assessment != null) {
+                answerOffer(offer, assessment, callback);
                 return;
             }
             handshakeReader.scheduleRetry(handshakeNumber, () -> openStream(offer, callback));
         });
     }
 
-    private void answerOffer(StreamOffer offer, long sharedSequence, Consumer<StreamPosition> callback) {
-        acceptOffer(offer, sharedSequence);
+    private void answerOffer(StreamOffer offer, OfferAssessment assessment, Consumer<StreamPosition> callback) {
+        acceptOffer(offer, assessment);
         staleReadGuard.onInboundHandshake();
         var position = new StreamPosition(
                 state.getValue(HeaderField.INBOUND_STREAM_ID),
@@ -310,7 +319,21 @@ public final class InboundStream {
                 || mutation.getContent().getBodyBytes() > DocumentTable.MAX_INHERITING_BODY_BYTES;
     }
 
-    private void acceptOffer(StreamOffer offer, long sharedSequence) {
+    private OfferAssessment assessOffer(StreamOffer offer) {
+        long knownStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
+        long checkpoint = offer.streamId() > knownStreamId
+                ? Math.min(getAcceptedSequence(), inboundBranches.findSharedSequence(offer))
+                : getAcceptedSequence();
+        // The source trims only what this side has acknowledged, so a gap means that this side went backward,
+        // unless it acknowledged those mutations under a stream ID that has been replaced since.
+        boolean hasGap = offer.streamId() >= knownStreamId && checkpoint < offer.trimmedSequence();
+        return new OfferAssessment(
+                checkpoint,
+                hasGap && !replacedStreams.hasReceivedTrimmedMutations(offer),
+                hasGap && replacedStreams.hasMissedTrimmedMutations(offer));
+    }
+
+    private void acceptOffer(StreamOffer offer, OfferAssessment assessment) {
         long knownStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
         if (offer.streamId() < knownStreamId) {
             return;
@@ -323,18 +346,16 @@ public final class InboundStream {
             replacedStreams.recordFinalCheckpoint();
             state.setValue(HeaderField.INBOUND_STREAM_ID, offer.streamId());
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
-            state.setValue(HeaderField.CHECKPOINT, Math.min(getAcceptedSequence(), sharedSequence));
+            state.setValue(HeaderField.CHECKPOINT, assessment.checkpoint());
         }
         inboundBranches.recordBranch(offer);
-        // The source trims only what this side has acknowledged, so a gap means that this side went backward,
-        // unless it acknowledged those mutations under a stream ID that has been replaced since.
         if (getAcceptedSequence() < offer.trimmedSequence()) {
             state.setValue(HeaderField.CHECKPOINT, offer.trimmedSequence());
             state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
-            if (!replacedStreams.hasReceivedTrimmedMutations(offer)) {
+            if (assessment.hasRegressed()) {
                 mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
             }
-            if (replacedStreams.hasMissedSequence(offer.verifiedStreamId(), offer.trimmedSequence())) {
+            if (assessment.hasMissedMutations()) {
                 // This side may have purged tombstones since the mutations that it missed.
                 state.setValue(HeaderField.RETAINED_PURGE_FLOOR, 0);
             }

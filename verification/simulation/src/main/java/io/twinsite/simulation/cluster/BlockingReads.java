@@ -34,7 +34,6 @@ final class BlockingReads {
             "BodyDecoder.loadDictionary",
             "DisplacedVersions.isFromIncompletePeer",
             "DisplacedVersions.isKnownToPeer",
-            "ReplacedStreams.hasReceivedSequence",
             "ConflictWriter.hasRecord",
             "ConflictWriter.completeRecord",
             "MissingBodies.findRow",
