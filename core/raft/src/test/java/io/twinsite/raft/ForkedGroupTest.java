@@ -265,6 +265,31 @@ class ForkedGroupTest {
         assertThat(cluster.getEventCount("salvage started")).isZero();
     }
 
+    /** The disks equal those of a group in which the entry had committed before every node returned to an older copy. */
+    @Test
+    @ExpectedFailure(messagePattern = "salvages of uncommitted entries")
+    void salvagesNoUncommittedEntriesOfNewerCopyThatFollowsOlderOne() {
+        commitAndFlush(1);
+        cluster.loop.advanceTime(1_000);
+        SimulatedNode leader = cluster.getNode(cluster.findLeaderId(GROUP));
+        Disk olderCopy = leader.copyDisk();
+        cluster.network.isolateNode(leader.nodeId);
+        assertThat(cluster.tryProposeValue(GROUP)).isPositive();
+        cluster.loop.advanceTime(100);
+        List<Disk> disks = new ArrayList<>(copyInitialDisks());
+        Disk newerCopy = disks.set(initialNodes.indexOf(leader), olderCopy);
+        restartNodes(initialNodes, disks);
+        cluster.network.healLinks();
+        commitAndFlush(1);
+
+        restartNodes(List.of(leader), List.of(newerCopy));
+
+        commitAndFlush(1);
+        assertThat(cluster.getEventCount("salvage started"))
+                .as("salvages of uncommitted entries")
+                .isZero();
+    }
+
     @Test
     void salvagesNoUncommittedEntriesBeforeTermSkipOfEarlierRelease() {
         assertNoSalvageBeforeTermSkipOfEarlierRelease();
