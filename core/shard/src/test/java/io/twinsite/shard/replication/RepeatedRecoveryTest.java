@@ -1,8 +1,10 @@
 package io.twinsite.shard.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.state.Table;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
@@ -142,6 +144,22 @@ class RepeatedRecoveryTest {
         assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
     }
 
+    /** Both forks were written by release 0.3.0, which stored no predecessors. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)to contain exactly.*other")
+    void convergesAfterRestoreOfForkThatPrecedesUpgrade() {
+        var backup = startNewPairAfterBackup();
+        for (PartitionHost host : List.of(pair.east, pair.west)) {
+            host.restoreBackup(removeBranchRows(host.createBackup()));
+        }
+        assertThatCode(pair::waitUntilConverged).withFailMessage("the upgrade failed").doesNotThrowAnyException();
+
+        pair.east.restoreBackup(removeBranchRows(backup));
+        pair.waitUntilConverged();
+
+        assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
+    }
+
     /** With 9 failovers the present fork has the higher generation, so east takes west's position for a descendant. */
     @ParameterizedTest
     @ValueSource(ints = {0, 9})
@@ -183,6 +201,19 @@ class RepeatedRecoveryTest {
 
         assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
         assertThat(pair.describeConflicts()).isEmpty();
+    }
+
+    /** Returns a copy of {@code backup} without the rows of {@code BranchTree}, whose key prefixes are 5 and 6. */
+    private static PartitionHost.Backup removeBranchRows(PartitionHost.Backup backup) {
+        var engine = backup.engine().copyDurableState();
+        var storage = engine.getPartition(0);
+        var table = storage.getTable(Table.REPLACED_STREAMS.getId());
+        var rows = table.scanRecords(new byte[] {5}, new byte[] {7}, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        assertThat(rows).isNotEmpty();
+        rows.forEach(row -> table.deleteRecord(row.key()));
+        storage.markApplied(storage.getAppliedIndex());
+        engine.flushShards();
+        return new PartitionHost.Backup(engine, backup.writes());
     }
 
     private void failOverRepeatedly(int count) {
