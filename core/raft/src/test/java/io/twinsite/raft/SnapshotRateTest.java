@@ -36,6 +36,15 @@ class SnapshotRateTest {
         cluster.waitUntilConverged();
     }
 
+    /** The leader's log is at a limit that overrides the retention for a snapshot in progress. */
+    @Test
+    @ExpectedFailure(messagePattern = "milliseconds until the follower has caught up")
+    void catchesUpIfCompactionIsForcedThroughoutTransfer() {
+        compactBehindIsolatedFollower();
+
+        writeUntilCaughtUp(TRANSFER_MILLIS / 2, LogRetention.NONE);
+    }
+
     /** The two leaders offer twice as many snapshots as the follower imports at once, so offers time out. */
     @Test
     void readsEachStateOnceIfOffersWaitForImportSlots() {
