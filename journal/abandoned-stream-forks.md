@@ -47,4 +47,9 @@ other site, before the copy was taken. With that corrected, 30,000 seeds pass.
 
 `reproductions/restore_of_abandoned_fork.py` shows the bug on real processes of release 0.3.0, and passes with the fix.
 
-**Limit.** Leaderships from before the upgrade have no rows, so a fork that began before it can still be taken for an ancestor.
+**Limit.** Leaderships from before the upgrade have no rows, so a fork that began before it can still be taken for an ancestor
+(`convergesAfterRestoreOfForkThatPrecedesUpgrade`).
+
+**Open.** A restored target whose checkpoint is below the source's trimmed sequence resets its position in `InboundStream.acceptOffer`
+before it answers. The source never sees the abandoned branch, counts as intact, and drops that fork's documents as purged, without a record
+(`recordsDocumentOfAbandonedForkThatOnlyItsTargetHolds`). The source would have to judge the earlier position. No fix was tried.

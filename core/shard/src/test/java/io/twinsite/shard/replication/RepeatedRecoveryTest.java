@@ -152,7 +152,9 @@ class RepeatedRecoveryTest {
         for (PartitionHost host : List.of(pair.east, pair.west)) {
             host.restoreBackup(removeBranchRows(host.createBackup()));
         }
-        assertThatCode(pair::waitUntilConverged).withFailMessage("the upgrade failed").doesNotThrowAnyException();
+        assertThatCode(pair::waitUntilConverged)
+                .withFailMessage("the upgrade failed")
+                .doesNotThrowAnyException();
 
         pair.east.restoreBackup(removeBranchRows(backup));
         pair.waitUntilConverged();
@@ -180,6 +182,31 @@ class RepeatedRecoveryTest {
         pair.east.restoreBackup(abandonedBackup);
         pair.waitUntilConverged();
 
+        assertThat(pair.describeConflicts()).contains("RECOVERY first");
+    }
+
+    /**
+     * East's checkpoint is below west's trimmed sequence, so east resets its position before west can see its branch.
+     * West then counts as intact, and takes the document for a purged one.
+     */
+    @Test
+    @ExpectedFailure(messagePattern = "RECOVERY first")
+    void recordsDocumentOfAbandonedForkThatOnlyItsTargetHolds() {
+        pair.waitUntilConverged();
+        var eastBackup = pair.east.createBackup();
+        var westBackup = pair.west.createBackup();
+        writeDocument(pair.west, "first");
+        var abandonedBackup = pair.east.createBackup();
+        pair.east.restoreBackup(eastBackup);
+        pair.west.restoreBackup(westBackup);
+        pair.west.writeDocument("other", "purged");
+        pair.west.writeDocument("other", null);
+        pair.advanceTime(Duration.ofSeconds(5).plusNanos(pair.nowNanos));
+
+        pair.east.restoreBackup(abandonedBackup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.east.readDocuments()).isEmpty();
         assertThat(pair.describeConflicts()).contains("RECOVERY first");
     }
 
