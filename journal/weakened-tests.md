@@ -63,6 +63,37 @@ Independent testers judged the last changes.
 | `SalvageDirectoryTest`, `SalvageReinsertionTest` after the fixes of damaged files and missing records | Stricter |
 | `ConflictFollowerTest` expects a retry without a cursor too | Intended, but no case of a permanent refusal was left. `stopsAtPermanentRefusal` is one |
 
+## Fourth review
+
+A model that wrote none of the changes read those to existing tests, checkers and simulators since release 0.3.0.
+
+| Too weak | What it hid | Now |
+|---|---|---|
+| The randomized fork test follows only each site's own writes. Its correction also exempts a write that the copy no longer holds | A [silent loss](abandoned-stream-forks.md). Requiring each document that either site holds after a restore to survive or get a record fails 10 of 2,000 seeds | `RepeatedRecoveryTest` has the shortest case as an expected failure. That check belongs in the randomized test with the fix |
+| `SnapshotRateTest` stopped forcing compactions, and lost its expected failure | Snapshots still repeat at the [disk and heap limits](../docs/storage.md). Release 0.3.0 passed one such case with a higher rate, which was removed | That case is back, as an expected failure |
+
+| Less coverage | Remainder |
+|---|---|
+| `PowerLossTest` and `FileCopyTest` no longer write the unbound records of release 0.1 | `DataCompatibilityIT` reads them, without faults |
+| `ReusedIdentifierTest` and `RestoredSiteTest` no longer restore copies of cluster versions 1 and 2, and the latter lost an expected failure | No test restores such a copy, so nothing shows that this issue is gone |
+| `DamagedReplicaTest` lets an import start if every replica is damaged, and checks the values instead | It covers staged imports. `StagedSnapshotTest` requires a complete transfer before an unstaged one |
+| `bin/test-upgrade` stops the sites without locks, after `bench` reported 179 late or unconfirmed deferred writes | The contract exempts the downtime, so the old check was wrong, but nobody showed that those writes landed within 10 s of the return. Queues now outlast an upgrade only in the data fixtures. A strict form keeps the locks and subtracts the downtime |
+| The simulator keeps the log for absent nodes, and has no limit on its entries | It needs fewer snapshots, and no coverage count requires any. Directed tests force them |
+
+| As strict | Reason |
+|---|---|
+| `LockUpgradeTest` | It stores version 1 rows itself. The deleted cases, with three expected failures, needed a leader that writes them |
+| `MapEpochTest` | Two cases tested version 1. The isolated node's test has new setup and the same assertions |
+| `SiteUpgradeTest`, `RemovedNodeBeforeUpgradeIT`, and single cases of `RecordRepairTest`, `SalvagingStoreTest`, `MemberFileTest` and `OtherSiteGuardTest` | They tested mixed releases within a site, rollbacks or cluster versions 1 and 2, which are removed |
+| `bench` | The checker's early returns skip only empty lists. A demo that lacks CPUs still fails |
+| `BulkLoaderTest`, `IndexJournalTest` | `WriteResolverTest` and `IndexFilesTest` check the replacements |
+| `ChangeFeedRestartTest` accepts a page that ends at a damaged block | It reads from every sequence, so each line is still compared |
+| `ChangeFeedIT` lost the response without lines | Every response from `now` has start lines |
+| `LockedCasTest`, the SDK tests and the audit expect a positive CAS of a locked document | An intended change; `exists` still must report the sentinel |
+| More writes in `PurgedDeleteTest`, a smaller feed in the simulator | Both still overflow the denser format, whose limit is per partition |
+| `RoundScheduleTest` paces rounds at 12 requests instead of 2 | It follows the product's new threshold, and a new case covers the load below it |
+| `RandomSimulation`, `PowerLossTest` | The first adds load and forces as many compactions. The second has shorter boots only where it crashes a conversion |
+
 ## Seeded bugs
 
 `run.sh` took any failing seed for a catch, and `follow-delayed-claim` escaped 3,000 seeds. A catch now needs a test or seed that
