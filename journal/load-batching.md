@@ -49,7 +49,7 @@ The goal was half the CPU time within the service level. This is three quarters,
 
 ## Synchronous clients
 
-The last row is the price of rounds: a client that waits for each response turns latency into lost throughput. A shard cannot tell such clients from an open load, because their next requests go to other shards. 6163ca0d added 0.4 ms per overlapping request. A queueing model with a fixed commit time reproduced the loss, and the present rule was chosen in it. **It has not been measured on a cluster.**
+The last row is the price of rounds: a client that waits for each response turns latency into lost throughput. A shard cannot tell such clients from an open load, because their next requests go to other shards. 6163ca0d added 0.4 ms per overlapping request. A queueing model with a fixed commit time reproduced the loss, and the present rule was chosen in it. On a cluster with 64 such clients, three alternating runs of a3cfbe69 and 228c8a38 gave 31,400 / 32,000 / 33,400 against 29,700 / 29,500 / 28,700 writes/s: 8% less, where the model predicts 35%. That build also has the new data path. Other numbers of clients were not measured.
 
 | Model: writes/s on six shards | 32 clients | 64 | 128 | Interval at 4,100 requests/s per shard, with commits of 1.5 and 2.2 ms |
 |---|--:|--:|--:|--:|

@@ -33,12 +33,13 @@ Order among waiting users is not a budget's job: that belongs to `ShardScheduler
 | `shard/uncommitted/lock_drains` | 1/4 | 16 MiB |
 | `shard/entry_fragments` | 1/32 | 16 MiB |
 | `shard/idle_entry_buffers` | 1/128 | 4 MiB |
+| `shard/idle_entry_buffers` | 1/128 | 4 MiB |
 
-These equal the earlier constants. Not done yet:
+All but the last equal the earlier constants. Not done yet:
 
 - The root is a constant, the heap that an automatic shard count allows per shard. It can follow the heap once the stream's, the
   engine's and the ports' budgets are in the tree. Their constants add up to 338 MiB per shard and a quarter of the heap, so with
-  the 80 MiB above they exceed a 512 MiB share.
+  the 84 MiB above they exceed a 512 MiB share.
 - The 8 MiB for copies of conflict winners. As an eighth of `uncommitted` it fell to 64 KiB in `ShardMemoryTest`, below one
   document, and small writes were then refused during a catch-up with large conflicts. It stays a constant until the pressure level exists.
 - The pressure level, which replaces the backpressure predicates of `TargetStore` and `ShardStorage`. It is to be the highest of the

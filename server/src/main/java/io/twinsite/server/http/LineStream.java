@@ -92,17 +92,18 @@ public final class LineStream {
     public CompletableFuture<?> pushLines(Consumer<ByteBuf> encoder) {
         var completion = new CompletableFuture<Void>();
         channel.eventLoop().execute(() -> {
-            ByteBuf lines = channel.alloc().ioBuffer(PUSHED_BUFFER_BYTES);
+            ByteBuf lines = Unpooled.EMPTY_BUFFER;
             ChannelPromise promise = channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
             promise.addListener(_ -> completion.complete(null));
             try {
+                lines = channel.alloc().ioBuffer(PUSHED_BUFFER_BYTES);
                 encoder.accept(lines);
                 if (lines.isReadable()) {
                     var _ = channel.writeAndFlush(new DefaultHttpContent(lines.retain()), promise);
                 } else {
                     promise.setSuccess();
                 }
-            } catch (RuntimeException failure) {
+            } catch (RuntimeException | OutOfMemoryError failure) {
                 // Closing the connection truncates the response, so the client misses no line.
                 promise.setFailure(failure);
                 throw failure;
