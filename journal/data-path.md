@@ -30,7 +30,7 @@ Step 1 was not profiled alone. `WriteAllocationTest` bounds the part of the shar
 
 ## CPU
 
-The host ran at several times its cores, so no time was measured, and the gate is open. These are shares of one saturated run after step 2, without the compilers. Its importers fell behind, to 0.7 imports per write, so it does not compare with the 0.3.0 column. It shows only where to look next.
+The host ran at several times its cores, so no time was measured for these steps alone. These are shares of one saturated run after step 2, without the compilers. Its importers fell behind, to 0.7 imports per write, so it does not compare with the 0.3.0 column. It shows only where to look next.
 
 | Stage | 0.3.0, % | Step 2, % |
 |---|--:|--:|
@@ -42,6 +42,16 @@ The host ran at several times its cores, so no time was measured, and the gate i
 | Propose, and reading the entry's records | 14.9, with the next row | 3.9 |
 | Storing records: the segment and the index | | 10.1 |
 | Everything else | 60.6 | 58.9 |
+
+## With the other changes
+
+5797a56c adds [batching](load-batching.md), [the stream's views](stream-data-path.md), [the feed's blocks](change-feed-blocks.md) and
+[the index files](index-files.md). [Performance](../docs/performance.md#uniform-profile) has its comparison with 0.3.0: 0.59 of the CPU time at the
+median, against a target of a third, and 4.6 KB allocated, against 2. The three steps here with batching alone, at 2447f1ae, took
+135 / 118 / 105 µs beside 190 / 137 / 116 for 0.3.0 on another machine, and allocated 14 KB.
+
+The nodes used only 6.2 to 7.7 of their 12 CPUs at saturation, so with 2,048 writes in flight per site the CPU no longer limits the rate. We suspect the one
+disk, which took 470 to 790 MB/s; that was not isolated.
 
 ## Decisions
 
