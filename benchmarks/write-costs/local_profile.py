@@ -30,8 +30,8 @@ from node_sampler import (
 )
 from write_costs import DEFAULT_LAUNCHER, add_repeated_option, parse_path
 
-# Partition count, own keys per site, and Zipf exponent.
-PROFILES = {"uniform": (64, 500_000, "0"), "default": (1024, 100_000, "0.99")}
+# Partition count, own keys per site, Zipf exponent, and the time within which changes to a key share an import.
+PROFILES = {"uniform": (64, 500_000, "0", "0s"), "default": (1024, 100_000, "0.99", "1s")}
 SATURATION_STEP = "max"
 COUNTER_PATTERN = re.compile(r"^twinsite_(\w+_(?:total|count))\{.*\} (\S+)$", re.MULTILINE)
 
@@ -52,6 +52,7 @@ def parse_options() -> Namespace:
     parser.add_argument("--mix", default="standard", help="of `twinsite bench`")
     parser.add_argument("--keys", type=int, help="own keys per site, instead of the profile's")
     parser.add_argument("--partitions", type=int, help="instead of the profile's")
+    parser.add_argument("--import-delay", help="of `twinsite bench`, instead of the profile's")
     parser.add_argument("--nodes-per-site", type=int, default=3, help="each uses 5 ports")
     parser.add_argument("--shards", type=int, default=2, help="per node")
     parser.add_argument("--heap", default="2GiB", help="per node")
@@ -76,9 +77,10 @@ def parse_options() -> Namespace:
     options = parser.parse_args()
     if options.async_profiler and not options.output:
         parser.error("--async-profiler needs --output")
-    partition_count, key_count, options.zipf = PROFILES[options.profile]
+    partition_count, key_count, options.zipf, import_delay = PROFILES[options.profile]
     options.partitions = options.partitions or partition_count
     options.keys = options.keys or key_count
+    options.import_delay = options.import_delay or import_delay
     return options
 
 
@@ -139,7 +141,7 @@ def run_step(options: Namespace, directory: Path, step_index: int) -> dict[str, 
         *("--skip-preload", f"--start-at={datetime.fromtimestamp(start_time, UTC):%FT%TZ}", f"--zipf={options.zipf}"),
         *(f"--warmup={warmup_seconds}s", f"--duration={options.duration}s", f"--mix={options.mix}"),
         f"--concurrency={options.concurrency}" if step == SATURATION_STEP else f"--rate={step // 2}",
-        f"--history-directory={directory}",
+        *(f"--import-delay={options.import_delay}", f"--history-directory={directory}"),
     ]
     name = f"{step_index + 1}-{step}"
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
