@@ -47,6 +47,15 @@ final class DocumentReader {
         }
     }
 
+    /** Reads only the record of the current version, whose local attributes may be inherited. */
+    DocumentMetadata readMetadataOfVersion(Key key, IndexEntry entry) {
+        try {
+            return readMetadataAt(key, entry.getVersionLocation());
+        } catch (CorruptionException exception) {
+            throw reportDamage(entry, key, exception);
+        }
+    }
+
     Document readDocumentWithoutBody(Key key, IndexEntry entry) {
         return new Document(key, readMetadata(key, entry), readContent(key, entry, /* includesBody= */ false));
     }

@@ -139,10 +139,11 @@ final class SegmentBackend implements DocumentBackend {
                 return null;
             }
             DocumentMetadata metadata = findSubstituteMetadata(entry);
-            loader.requireEntry(metadata == null ? entry : entry.omitMetadataRecord(), /* includesContent= */ true);
-            return metadata == null
-                    ? reader.readDocument(key, entry, /* includesContent= */ true)
-                    : new Document(key, metadata, reader.readContent(key, entry, /* includesBody= */ true));
+            loader.requireEntry(selectRecordsOfRead(entry, metadata), /* includesContent= */ true);
+            return new Document(
+                    key,
+                    metadata == null ? reader.readMetadataOfVersion(key, entry) : metadata,
+                    reader.readContent(key, entry, /* includesBody= */ true));
         }
 
         @Override
@@ -218,7 +219,7 @@ final class SegmentBackend implements DocumentBackend {
             IndexEntry entry = findEntry(key);
             return entry != null
                     && loader.prefetchEntry(
-                            findSubstituteMetadata(entry) == null ? entry : entry.omitMetadataRecord(),
+                            selectRecordsOfRead(entry, findSubstituteMetadata(entry)),
                             /* includesContent= */ true,
                             onLoaded);
         }
@@ -301,6 +302,11 @@ final class SegmentBackend implements DocumentBackend {
             return entry.hasSeparateContent()
                     ? getIndex().findVersionState(entry.position(), entry.fingerprint())
                     : null;
+        }
+
+        // Invariant: a write after the prefetch makes a read need only that write's record, and none that is older.
+        private static IndexEntry selectRecordsOfRead(IndexEntry entry, @Nullable DocumentMetadata substitute) {
+            return substitute != null || entry.inheritsAttributes() ? entry.omitMetadataRecord() : entry;
         }
 
         private EntrySummary getSummary(Key key) {

@@ -164,6 +164,32 @@ class VersionStateTest {
         assertThat(engine.getEnvironment().takeBlockingReads()).isEmpty();
     }
 
+    @Test
+    void readsNoOlderRecordIfWriteWithoutVersionStateFollowsPrefetch() {
+        Key key = createKey(0);
+        engine.putDocument(createDocument(key, NOW, 500));
+        IntStream.range(1, 100).forEach(index -> engine.putDocument(createDocument(createKey(index), NOW, 5000)));
+        engine.getDocuments(key)
+                .putMetadata(key, createDocument(key, NOW + TICK, 0).metadata());
+        engine.flushShards();
+        engine.close();
+        engine = new SimulatedEngine(disks);
+        engine.getEnvironment().evictPages();
+        DocumentTable table = engine.getDocuments(key);
+        assertThat(table.prefetchContent(key, () -> {})).isTrue();
+        engine.runFor(Duration.ofMillis(20));
+
+        // The version state cannot hold a clock counter of 300.
+        Document next = createDocument(key, NOW + 2 * TICK + 300, 5000);
+        engine.putDocument(
+                new Document(key, next.metadata().withLocalAttributes(Attributes.INHERITED), next.content()));
+        Document actual = table.getDocumentWithoutAttributes(key);
+
+        assertThat(actual.content()).isEqualTo(next.content());
+        assertThat(actual.metadata().cas()).isEqualTo(next.metadata().cas());
+        assertThat(engine.getEnvironment().takeBlockingReads()).isEmpty();
+    }
+
     private Key putAttributes(int index, Attributes attributes) {
         Document document = createDocument(createKey(index), NOW, 0);
         engine.getPartition(0)
