@@ -192,7 +192,8 @@ final class NodeServer {
                         transport,
                         leaders,
                         health.getHealth(),
-                        backlogBytes));
+                        backlogBytes,
+                        storage.getClusterVersion()));
     }
 
     private void publishMembers() {

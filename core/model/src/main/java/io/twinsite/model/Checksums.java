@@ -1,5 +1,7 @@
 package io.twinsite.model;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -11,6 +13,14 @@ public final class Checksums {
         var crc = new CRC32();
         crc.update(buffer, offset, length);
         return (int) crc.getValue();
+    }
+
+    public static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
     }
 
     public static int computeCrc32c(byte[] buffer, int offset, int length) {

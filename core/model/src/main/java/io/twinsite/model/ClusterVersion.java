@@ -9,6 +9,9 @@ public final class ClusterVersion {
     /** The formats of release 0.3.0, the oldest that the other site may run. */
     public static final int OLDEST = 3;
 
+    /** Adds collections and expiry times. */
+    public static final int COLLECTIONS = 4;
+
     /** The formats of release 0.4.0. */
     public static final int LATEST = 4;
 

@@ -10,8 +10,11 @@ import java.util.Objects;
  * @param encoding how {@code body} is encoded; only the partition state machine interprets values other than {@link #RAW}
  * @param body the encoded body, carried unchanged through the log, the replicas, the link and the engine
  * @param userAttributes the replicated attributes
+ * @param expiryMillis the time in epoch milliseconds at which the document expires (rule 11), or {@link #NO_EXPIRY}
  */
-public record Content(int flags, int encoding, byte[] body, Attributes userAttributes) {
+public record Content(int flags, int encoding, byte[] body, Attributes userAttributes, long expiryMillis) {
+    public static final long NO_EXPIRY = 0;
+
     /** The encoding of a body that holds the client's bytes. */
     public static final int RAW = 0;
 
@@ -23,6 +26,11 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
 
     /** The content of a tombstone or a purge marker. */
     public static final Content EMPTY = ofRaw(0, new byte[0]);
+
+    /** Creates a content that does not expire. */
+    public Content(int flags, int encoding, byte[] body, Attributes userAttributes) {
+        this(flags, encoding, body, userAttributes, NO_EXPIRY);
+    }
 
     public static Content ofRaw(int flags, byte[] body) {
         return new Content(flags, RAW, body, Attributes.EMPTY);
@@ -37,12 +45,24 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
     }
 
     public Content withBody(byte[] newBody) {
-        return new Content(flags, encoding, newBody, userAttributes);
+        return new Content(flags, encoding, newBody, userAttributes, expiryMillis);
     }
 
-    /** Returns the flags and the attributes with an empty raw body. */
+    public Content withRawBody(byte[] rawBody) {
+        return new Content(flags, RAW, rawBody, userAttributes, expiryMillis);
+    }
+
+    public Content withExpiry(long newExpiryMillis) {
+        return new Content(flags, encoding, body, userAttributes, newExpiryMillis);
+    }
+
+    public boolean hasExpiry() {
+        return expiryMillis != NO_EXPIRY;
+    }
+
+    /** Returns the other fields with an empty raw body. */
     public Content omitBody() {
-        return new Content(flags, RAW, EMPTY.body, userAttributes);
+        return withRawBody(EMPTY.body);
     }
 
     public int getSizeBytes() {
@@ -54,17 +74,19 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
         return other instanceof Content content
                 && flags == content.flags
                 && encoding == content.encoding
+                && expiryMillis == content.expiryMillis
                 && Arrays.equals(body, content.body)
                 && userAttributes.equals(content.userAttributes);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(flags, encoding, Arrays.hashCode(body), userAttributes);
+        return Objects.hash(flags, encoding, Arrays.hashCode(body), userAttributes) ^ Long.hashCode(expiryMillis);
     }
 
     @Override
     public String toString() {
-        return "Content[flags=%d, encoding=%d, bodyBytes=%d]".formatted(flags, encoding, body.length);
+        return "Content[flags=%d, encoding=%d, bodyBytes=%d, expiryMillis=%d]"
+                .formatted(flags, encoding, body.length, expiryMillis);
     }
 }

@@ -9,6 +9,10 @@ import java.util.Arrays;
 public final class ContentView {
     private static final byte[] NO_BYTES = {};
 
+    /** Follows the client's 32 bits in the encoded flags. */
+    private static final long HAS_EXPIRY = 1L << Integer.SIZE;
+
+    private long expiryMillis;
     private int flags;
     private int encoding;
     private byte[] bodyBuffer = NO_BYTES;
@@ -24,13 +28,16 @@ public final class ContentView {
         wrapBody(content.flags(), content.encoding(), content.body(), 0, content.body().length);
         byte[] attributes = content.userAttributes().getEncoding();
         setAttributes(attributes, 0, attributes.length);
+        expiryMillis = content.expiryMillis();
         return this;
     }
 
     /** Views the result of {@link Content#writeTo} at the position of {@code reader}, and advances past it. */
     public ContentView wrap(ByteReader reader) {
         // The SDKs set only the top byte of flags, so the byte-reversed value is a one-byte varint.
-        flags = Integer.reverseBytes((int) reader.readVarLong());
+        long encodedFlags = reader.readVarLong();
+        flags = Integer.reverseBytes((int) encodedFlags);
+        expiryMillis = (encodedFlags & HAS_EXPIRY) == 0 ? Content.NO_EXPIRY : reader.readVarLong();
         encoding = reader.readVarInt();
         int length = reader.readVarInt();
         setBody(reader.getBuffer(), reader.skipBytes(length), length);
@@ -39,9 +46,10 @@ public final class ContentView {
         return this;
     }
 
-    /** Views a content without user attributes. */
+    /** Views a content without user attributes or an expiry time. */
     public ContentView wrapBody(int newFlags, int newEncoding, byte[] buffer, int offset, int length) {
         flags = newFlags;
+        expiryMillis = Content.NO_EXPIRY;
         encoding = newEncoding;
         setBody(buffer, offset, length);
         setAttributes(NO_BYTES, 0, 0);
@@ -51,6 +59,21 @@ public final class ContentView {
     /** Views {@link Content#EMPTY}, which releases the arrays. */
     public ContentView clear() {
         return wrapBody(0, Content.RAW, NO_BYTES, 0, 0);
+    }
+
+    /** Views another encoding of the body, and keeps the other fields. */
+    public void replaceBody(int newEncoding, byte[] buffer, int offset, int length) {
+        encoding = newEncoding;
+        setBody(buffer, offset, length);
+    }
+
+    /** See {@link Content#expiryMillis}. */
+    public long getExpiryMillis() {
+        return expiryMillis;
+    }
+
+    public void setExpiryMillis(long expiryMillis) {
+        this.expiryMillis = expiryMillis;
     }
 
     public int getFlags() {
@@ -97,7 +120,12 @@ public final class ContentView {
 
     /** Returns the content with {@code body} in place of its own, which is not read. */
     public Content decodeWithBody(byte[] body) {
-        return new Content(flags, encoding, body, Attributes.copyOf(attributeBuffer, attributeOffset, attributeBytes));
+        return new Content(
+                flags,
+                encoding,
+                body,
+                Attributes.copyOf(attributeBuffer, attributeOffset, attributeBytes),
+                expiryMillis);
     }
 
     /** Writes what {@link #wrap(ByteReader)} and {@link Content#readFrom} read. */
@@ -135,7 +163,13 @@ public final class ContentView {
     }
 
     private void writeFields(int writtenBodyBytes, ByteWriter writer) {
-        writer.writeVarLong(Integer.toUnsignedLong(Integer.reverseBytes(flags)));
+        long encodedFlags = Integer.toUnsignedLong(Integer.reverseBytes(flags));
+        if (expiryMillis == Content.NO_EXPIRY) {
+            writer.writeVarLong(encodedFlags);
+        } else {
+            writer.writeVarLong(encodedFlags | HAS_EXPIRY);
+            writer.writeVarLong(expiryMillis);
+        }
         writer.writeVarLong(encoding);
         writer.writeBytes(bodyBuffer, writtenBodyBytes == 0 ? 0 : bodyOffset, writtenBodyBytes);
         writer.writeBytes(attributeBuffer, attributeOffset, attributeBytes);

@@ -3,16 +3,26 @@ package io.twinsite.model;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A document key of 1 to 250 bytes, ordered as unsigned bytes. */
+/** A document's identity: its collection and a key of 1 to 250 bytes. Ordered by collection, then as unsigned bytes. */
 public final class Key implements Comparable<Key> {
+    /** Stands in place of the length, which is never 0, before a collection other than the default. */
+    private static final int COLLECTION_MARKER = 0;
+
+    private final CollectionName collection;
     private final byte[] bytes;
     private final int checksum;
     private final int scanHash;
 
+    /** Creates a key of the default collection. */
     public Key(byte[] bytes) {
+        this(CollectionName.DEFAULT, bytes);
+    }
+
+    public Key(CollectionName collection, byte[] bytes) {
+        this.collection = collection;
         this.bytes = bytes;
         this.checksum = Checksums.computeCrc32(bytes, 0, requireValidLength(bytes.length));
-        this.scanHash = Checksums.computeCrc32c(bytes, 0, bytes.length);
+        this.scanHash = Checksums.computeCrc32c(bytes, 0, bytes.length) ^ collection.hashCode();
     }
 
     /** Returns {@code length}, or throws {@link MalformedDataException} if no key has it. */
@@ -25,48 +35,94 @@ public final class Key implements Comparable<Key> {
     }
 
     public static Key of(String text) {
-        return new Key(text.getBytes(StandardCharsets.UTF_8));
+        return of(CollectionName.DEFAULT, text);
+    }
+
+    public static Key of(CollectionName collection, String text) {
+        return new Key(collection, text.getBytes(StandardCharsets.UTF_8));
     }
 
     public static Key readFrom(ByteReader reader) {
-        return new Key(reader.readBytes());
+        return new Key(readCollection(reader), reader.readBytes());
+    }
+
+    /** Reads what {@link #writeTo} wrote before the length of the key's bytes. */
+    static CollectionName readCollection(ByteReader reader) {
+        if (!reader.hasRemaining() || reader.getBuffer()[reader.getPosition()] != COLLECTION_MARKER) {
+            return CollectionName.DEFAULT;
+        }
+        reader.skipBytes(1);
+        return CollectionName.readFrom(reader);
+    }
+
+    /** The counterpart of {@link #readCollection}. Writes nothing for the default collection. */
+    static void writeCollection(CollectionName collection, ByteWriter writer) {
+        if (!collection.isDefault()) {
+            writer.writeByte(COLLECTION_MARKER);
+            collection.writeTo(writer);
+        }
     }
 
     public void writeTo(ByteWriter writer) {
+        writeCollection(collection, writer);
         writer.writeBytes(bytes);
     }
 
+    public CollectionName getCollection() {
+        return collection;
+    }
+
+    /** Returns the key's bytes, which do not identify a document without {@link #getCollection}. */
     public byte[] getBytes() {
         return bytes;
     }
 
-    /** Returns the CRC32C of the key, from which its position in a scan derives. */
+    /** Returns whether this key is in the collection of {@code prefix} and starts with its bytes. */
+    public boolean startsWith(Key prefix) {
+        int length = prefix.bytes.length;
+        return collection.equals(prefix.collection)
+                && bytes.length >= length
+                && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
+    }
+
+    /** Returns the CRC32C of the bytes XOR the collection's hash, from which its position in a scan derives. */
     public int getScanHash() {
         return scanHash;
     }
 
-    /** Returns the partition that the Couchbase SDKs compute for this key. */
+    /** Returns the partition that the Couchbase SDKs compute for this key, which is the same in every collection. */
     public int getPartition(int partitionCount) {
         return ((checksum >>> 16) & 0x7FFF) % partitionCount;
     }
 
     @Override
     public int compareTo(Key other) {
-        return Arrays.compareUnsigned(bytes, other.bytes);
+        return collection.equals(other.collection)
+                ? Arrays.compareUnsigned(bytes, other.bytes)
+                : collection.compareTo(other.collection);
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Key key && checksum == key.checksum && Arrays.equals(bytes, key.bytes);
+        return other instanceof Key key
+                && checksum == key.checksum
+                && Arrays.equals(bytes, key.bytes)
+                && collection.equals(key.collection);
     }
 
     @Override
     public int hashCode() {
-        return checksum;
+        return checksum ^ collection.hashCode();
     }
 
+    /** Returns the key's bytes as text, without its collection. */
+    public String decodeText() {
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    /** Returns text for messages, which names any collection but the default. */
     @Override
     public String toString() {
-        return new String(bytes, StandardCharsets.UTF_8);
+        return collection.isDefault() ? decodeText() : decodeText() + " (collection " + collection + ")";
     }
 }

@@ -139,12 +139,14 @@ public record Mutation(
 
     /** Returns the approximate encoded size, which flow control and disk budgets count. */
     public int getSizeBytes() {
-        return getSizeBytes(key.getBytes().length, content.getSizeBytes());
+        return getSizeBytes(key.getCollection().getSizeBytes() + key.getBytes().length, content.getSizeBytes());
     }
 
     /** Returns the {@link #getSizeBytes()} of the result of {@link #ofWrite}. */
     public static int getSizeBytes(RecordView document) {
-        return getSizeBytes(document.getKeyLength(), document.getContent().getSizeBytes());
+        return getSizeBytes(
+                document.getCollection().getSizeBytes() + document.getKeyLength(),
+                document.getContent().getSizeBytes());
     }
 
     static int getSizeBytes(int keyBytes, int contentBytes) {

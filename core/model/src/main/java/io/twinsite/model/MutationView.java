@@ -16,6 +16,7 @@ public final class MutationView {
     // The kind and the site are primitives, because storing a reference in a long-lived object costs a write barrier.
     private long sequence;
     private int kindCode;
+    private CollectionName collection = CollectionName.DEFAULT;
     private byte[] keyBuffer = NO_BYTES;
     private int keyOffset;
     private int keyLength;
@@ -47,6 +48,7 @@ public final class MutationView {
         targetLookup.clear();
         sequence = reader.readVarLong();
         kindCode = Mutation.Kind.fromCode(reader.readByte()).getCode();
+        setCollection(Key.readCollection(reader));
         keyLength = Key.requireValidLength(reader.readVarInt());
         keyOffset = reader.skipBytes(keyLength);
         keyBuffer = reader.getBuffer();
@@ -67,6 +69,7 @@ public final class MutationView {
         targetLookup.clear();
         sequence = newSequence;
         kindCode = kind.getCode();
+        setCollection(newKey.getCollection());
         keyBuffer = newKey.getBytes();
         keyOffset = 0;
         keyLength = keyBuffer.length;
@@ -102,6 +105,16 @@ public final class MutationView {
         return Mutation.isSessionDictionary(sequence, getKind());
     }
 
+    public CollectionName getCollection() {
+        return collection;
+    }
+
+    private void setCollection(CollectionName newCollection) {
+        if (!collection.equals(newCollection)) {
+            collection = newCollection;
+        }
+    }
+
     public byte[] getKeyBuffer() {
         return keyBuffer;
     }
@@ -117,7 +130,7 @@ public final class MutationView {
     /** Allocates at most once per mutation. */
     public Key getKey() {
         if (key == null) {
-            key = new Key(Arrays.copyOfRange(keyBuffer, keyOffset, keyOffset + keyLength));
+            key = new Key(collection, Arrays.copyOfRange(keyBuffer, keyOffset, keyOffset + keyLength));
         }
         return key;
     }
@@ -144,7 +157,7 @@ public final class MutationView {
 
     /** Returns the {@link Mutation#getSizeBytes} of the mutation. */
     public int getSizeBytes() {
-        return Mutation.getSizeBytes(keyLength, content.getSizeBytes());
+        return Mutation.getSizeBytes(collection.getSizeBytes() + keyLength, content.getSizeBytes());
     }
 
     /** Returns an object that outlives the view. Copies the content at most once per mutation. */

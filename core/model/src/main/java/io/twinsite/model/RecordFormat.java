@@ -5,12 +5,6 @@ public final class RecordFormat {
     public static final int HEAD_CHECKSUM_OFFSET = 0;
     public static final int FIXED_BYTES = 16;
 
-    /** The collection of a record that names none. */
-    public static final int DEFAULT_COLLECTION_ID = 0;
-
-    /** The expiry time of a record that does not expire. */
-    public static final long NO_EXPIRY = 0;
-
     // The flags are the first byte of the head length. The head's checksum covers everything from there on.
     static final int FLAGS_OFFSET = 4;
     static final int BODY_BYTES_OFFSET = 8;
@@ -18,9 +12,8 @@ public final class RecordFormat {
     static final int FLAGS_SHIFT = 24;
     static final int MAX_HEAD_BYTES = (1 << FLAGS_SHIFT) - 1;
 
-    static final int HAS_COLLECTION_ID = 1;
-    static final int HAS_EXPIRY = 2;
-    static final int KNOWN_FLAGS = HAS_COLLECTION_ID | HAS_EXPIRY;
+    static final int HAS_COLLECTION = 1;
+    static final int KNOWN_FLAGS = HAS_COLLECTION;
 
     private RecordFormat() {}
 

@@ -28,8 +28,7 @@ public final class RecordView {
     private int bodyBytes;
 
     private int partition;
-    private int collectionId;
-    private long expiryMillis;
+    private CollectionName collection = CollectionName.DEFAULT;
     private boolean isWest;
     private long timestamp;
     private long eastTimestamp;
@@ -132,13 +131,13 @@ public final class RecordView {
         return partition;
     }
 
-    public int getCollectionId() {
-        return collectionId;
+    public CollectionName getCollection() {
+        return collection;
     }
 
-    /** Returns the expiry time in epoch milliseconds, or {@link RecordFormat#NO_EXPIRY}. */
+    /** Returns the {@link Content#expiryMillis} of the content, which a record without content leaves unchanged. */
     public long getExpiryMillis() {
-        return expiryMillis;
+        return content.getExpiryMillis();
     }
 
     /** Returns the offset of the key's first byte in {@link #getBuffer}. */
@@ -153,7 +152,7 @@ public final class RecordView {
     /** Returns the {@link Key#hashCode} of the key. */
     public int getKeyHash() {
         if (!hasKeyHash) {
-            keyHash = Checksums.computeCrc32(getBuffer(), keyOffset, getKeyLength());
+            keyHash = Checksums.computeCrc32(getBuffer(), keyOffset, getKeyLength()) ^ collection.hashCode();
             hasKeyHash = true;
         }
         return keyHash;
@@ -162,7 +161,7 @@ public final class RecordView {
     /** Returns the {@link Key#getScanHash} of the key. */
     public int getKeyScanHash() {
         if (!hasKeyScanHash) {
-            keyScanHash = Checksums.computeCrc32c(getBuffer(), keyOffset, getKeyLength());
+            keyScanHash = Checksums.computeCrc32c(getBuffer(), keyOffset, getKeyLength()) ^ collection.hashCode();
             hasKeyScanHash = true;
         }
         return keyScanHash;
@@ -170,18 +169,25 @@ public final class RecordView {
 
     public boolean hasKey(Key other) {
         byte[] bytes = other.getBytes();
-        return Arrays.equals(getBuffer(), keyOffset, metadataOffset, bytes, 0, bytes.length);
+        return Arrays.equals(getBuffer(), keyOffset, metadataOffset, bytes, 0, bytes.length)
+                && collection.equals(other.getCollection());
     }
 
     public boolean hasSameKey(RecordView other) {
         return Arrays.equals(
-                getBuffer(), keyOffset, metadataOffset, other.getBuffer(), other.keyOffset, other.metadataOffset);
+                        getBuffer(),
+                        keyOffset,
+                        metadataOffset,
+                        other.getBuffer(),
+                        other.keyOffset,
+                        other.metadataOffset)
+                && collection.equals(other.collection);
     }
 
     /** Allocates once per record. */
     public Key getKey() {
         if (key == null) {
-            key = new Key(Arrays.copyOfRange(getBuffer(), keyOffset, metadataOffset));
+            key = new Key(collection, Arrays.copyOfRange(getBuffer(), keyOffset, metadataOffset));
         }
         return key;
     }
@@ -255,6 +261,7 @@ public final class RecordView {
 
     /** Writes the key, the version, the vector and the content, as {@link Mutation#writeTo} does. */
     void writeReplicatedFields(ByteWriter writer) {
+        Key.writeCollection(collection, writer);
         writer.writeBytes(getBuffer(), keyOffset, getKeyLength());
         writer.writeLong(timestamp);
         writer.writeByte(getSite().getId());
@@ -277,10 +284,11 @@ public final class RecordView {
             throw new MalformedDataException("unknown record flags: flags=0x%02x".formatted(flags));
         }
         partition = reader.readVarInt();
-        collectionId = (flags & RecordFormat.HAS_COLLECTION_ID) == 0
-                ? RecordFormat.DEFAULT_COLLECTION_ID
-                : (int) reader.readVarLong();
-        expiryMillis = (flags & RecordFormat.HAS_EXPIRY) == 0 ? RecordFormat.NO_EXPIRY : reader.readVarLong();
+        if ((flags & RecordFormat.HAS_COLLECTION) != 0) {
+            collection = CollectionName.readFrom(reader);
+        } else if (!collection.isDefault()) {
+            collection = CollectionName.DEFAULT;
+        }
         keyOffset = reader.skipBytes(Key.requireValidLength(reader.readVarInt()));
         key = null;
         hasKeyHash = false;

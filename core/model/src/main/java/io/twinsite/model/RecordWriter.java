@@ -20,29 +20,24 @@ public final class RecordWriter {
     /** Writes a record up to its body, which the caller must place after it. */
     public static void writeHead(
             ByteWriter output, int partition, Key key, DocumentMetadata metadata, @Nullable ContentView content) {
-        int startOffset = startRecord(output, partition, RecordFormat.DEFAULT_COLLECTION_ID, RecordFormat.NO_EXPIRY);
-        key.writeTo(output);
+        int startOffset = startRecord(output, partition, key.getCollection());
+        output.writeBytes(key.getBytes());
         metadata.writeTo(output);
         finishHead(output, startOffset, content);
     }
 
     /**
-     * Starts a record and returns its offset. The caller then writes the length-prefixed key and the metadata, and calls
+     * Starts a record and returns its offset. The caller then writes the length-prefixed bytes of the key and the metadata, and calls
      * {@link #finishRecord}.
      */
-    public static int startRecord(ByteWriter output, int partition, int collectionId, long expiryMillis) {
-        boolean hasCollectionId = collectionId != RecordFormat.DEFAULT_COLLECTION_ID;
-        boolean hasExpiry = expiryMillis != RecordFormat.NO_EXPIRY;
-        int flags = (hasCollectionId ? RecordFormat.HAS_COLLECTION_ID : 0) | (hasExpiry ? RecordFormat.HAS_EXPIRY : 0);
+    public static int startRecord(ByteWriter output, int partition, CollectionName collection) {
+        int flags = collection.isDefault() ? 0 : RecordFormat.HAS_COLLECTION;
         int startOffset = output.getSize();
         output.writeLong(flags << RecordFormat.FLAGS_SHIFT);
         output.writeLong(0);
         output.writeVarLong(partition);
-        if (hasCollectionId) {
-            output.writeVarLong(Integer.toUnsignedLong(collectionId));
-        }
-        if (hasExpiry) {
-            output.writeVarLong(expiryMillis);
+        if (!collection.isDefault()) {
+            collection.writeTo(output);
         }
         return startOffset;
     }

@@ -34,30 +34,32 @@ class RecordTest {
         assertThat(encodeDocument(DOCUMENT)).isEqualTo(released);
         assertThat(record.decodeDocument()).isEqualTo(DOCUMENT);
         assertThat(record.getPartition()).isEqualTo(PARTITION);
-        assertThat(record.getCollectionId()).isEqualTo(RecordFormat.DEFAULT_COLLECTION_ID);
-        assertThat(record.getExpiryMillis()).isEqualTo(RecordFormat.NO_EXPIRY);
+        assertThat(record.getCollection()).isEqualTo(CollectionName.DEFAULT);
+        assertThat(record.getExpiryMillis()).isEqualTo(Content.NO_EXPIRY);
         assertThat(record.getKeyHash()).isEqualTo(KEY.hashCode());
         assertThat(record.getKeyScanHash()).isEqualTo(KEY.getScanHash());
     }
 
     @ParameterizedTest
-    @CsvSource({"8, 0", "0, 1800000000000", "-1, 1"})
-    void keepsCollectionAndExpiryThroughMerge(int collectionId, long expiryMillis) {
-        var record = viewRecord(encodeBytes(writer -> {
-            int offset = RecordWriter.startRecord(writer, PARTITION, collectionId, expiryMillis);
-            KEY.writeTo(writer);
-            DOCUMENT.metadata().writeTo(writer);
-            RecordWriter.finishRecord(writer, offset, null);
-        }));
+    @CsvSource({"fleet.pallets, 0", "_default, 1800000000000", "pallets, 1"})
+    void keepsCollectionAndExpiryThroughMerge(String collection, long expiryMillis) {
+        var key = new Key(CollectionName.parse(collection), KEY.getBytes());
+        Content content = CONTENT.withExpiry(expiryMillis);
+        var record = viewRecord(
+                encodeBytes(writer -> RecordWriter.writeRecord(writer, PARTITION, key, DOCUMENT.metadata(), null)));
 
         var merged = viewRecord(encodeBytes(
-                writer -> RecordWriter.writeMerged(writer, record, record, new ContentView().wrap(CONTENT))));
+                writer -> RecordWriter.writeMerged(writer, record, record, new ContentView().wrap(content))));
 
         assertThat(record.hasContent()).isFalse();
-        assertThat(merged.getCollectionId()).isEqualTo(collectionId);
         assertThat(merged.getExpiryMillis()).isEqualTo(expiryMillis);
-        assertThat(merged.decodeDocument()).isEqualTo(DOCUMENT);
+        assertThat(merged.decodeDocument()).isEqualTo(new Document(key, DOCUMENT.metadata(), content));
+        assertThat(merged.getKeyHash()).isEqualTo(key.hashCode());
+        assertThat(merged.getKeyScanHash()).isEqualTo(key.getScanHash());
+        assertThat(merged.hasKey(KEY)).isEqualTo(key.getCollection().isDefault());
         assertThat(merged.isHeadIntact()).isTrue();
+        assertThat(Mutation.readFrom(new ByteReader(encodeBytes(writer -> Mutation.encodeWrite(1, merged, 2, writer)))))
+                .isEqualTo(Mutation.ofWrite(1, merged.decodeDocument(), 2));
     }
 
     @Test

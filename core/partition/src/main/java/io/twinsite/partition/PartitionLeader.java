@@ -222,7 +222,7 @@ final class PartitionLeader {
                 || staleReadGuard.isActive()
                 || rangeGuard.isGuarded(key)
                 || locks.isBlocked(key)
-                || !RequestValidator.isKnownValid(write)) {
+                || !RequestValidator.isKnownValid(key, write, context.getClusterVersion())) {
             return false;
         }
         state.limitEntrySize();
@@ -284,6 +284,9 @@ final class PartitionLeader {
 
     private Response.@Nullable Failure findRefusal(Request request) {
         var failure = RequestValidator.validateRequest(request);
+        if (failure == null) {
+            failure = RequestValidator.validateClusterVersion(request, context.getClusterVersion());
+        }
         if (failure == null) {
             failure = findRecoveryRefusal();
         }

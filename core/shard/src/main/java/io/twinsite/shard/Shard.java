@@ -124,6 +124,7 @@ public final class Shard implements AutoCloseable {
                 environment.dictionaries(),
                 this::onMutationsCommitted);
         storeContext.setSiteTime(siteClock);
+        storeContext.setClusterVersion(environment.clusterVersion());
         clockProber = new RemoteClockProber(settings.self(), clock, peerShards, storeContext.getRemoteClocks());
         storeContext.getBacklogBudget().setNodeUsedBytes(environment.backlogBytes());
         scheduler = storeContext.getScheduler();

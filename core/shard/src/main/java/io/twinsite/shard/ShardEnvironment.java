@@ -1,5 +1,6 @@
 package io.twinsite.shard;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.salvage.SalvageStore;
@@ -30,4 +31,5 @@ public record ShardEnvironment(
         ShardTransport transport,
         LeaderDirectory leaders,
         NodeHealth health,
-        AtomicLong backlogBytes) {}
+        AtomicLong backlogBytes,
+        ClusterVersion clusterVersion) {}

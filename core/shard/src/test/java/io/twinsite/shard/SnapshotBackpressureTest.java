@@ -2,6 +2,7 @@ package io.twinsite.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
@@ -117,7 +118,8 @@ class SnapshotBackpressureTest implements NodeClock {
                         transport,
                         new LeaderDirectory(Site.EAST, 1),
                         new NodeHealth(),
-                        new AtomicLong()));
+                        new AtomicLong(),
+                        ClusterVersion.createLatest()));
         shard.openReplicas(List.of(Membership.ofVoters(List.of(1, 2, 3), 1)));
         nodes.put(number, new Node(shard, wal, engine));
     }

@@ -2,6 +2,7 @@ package io.twinsite.storage;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -22,7 +23,15 @@ public interface ChangeLog {
     record Slice(int count, byte[] records) {}
 
     /** Appends the change after {@link #getLastSequence}. The kinds are constants of {@code ChangeView}. */
-    void appendChange(int kind, byte[] keyBuffer, int keyOffset, int keyLength, long timestamp, Site site, long cas);
+    void appendChange(
+            int kind,
+            CollectionName collection,
+            byte[] keyBuffer,
+            int keyOffset,
+            int keyLength,
+            long timestamp,
+            Site site,
+            long cas);
 
     /** Returns the lowest retained sequence, or one more than {@link #getLastSequence} if there is none. */
     long getFirstSequence();

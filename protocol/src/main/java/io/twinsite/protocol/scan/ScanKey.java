@@ -3,7 +3,6 @@ package io.twinsite.protocol.scan;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A key with its 32-bit scan position. The natural order is that of a scan, and is the same in every cluster. */
@@ -19,12 +18,7 @@ public record ScanKey(long position, Key key) implements Comparable<ScanKey> {
 
     /** Returns whether {@code key} starts with {@code prefix}; a null prefix matches every key. */
     public static boolean hasPrefix(Key key, @Nullable Key prefix) {
-        if (prefix == null) {
-            return true;
-        }
-        int length = prefix.getBytes().length;
-        return key.getBytes().length >= length
-                && Arrays.equals(key.getBytes(), 0, length, prefix.getBytes(), 0, length);
+        return prefix == null || key.startsWith(prefix);
     }
 
     @Override

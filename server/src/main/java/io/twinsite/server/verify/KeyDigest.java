@@ -1,6 +1,7 @@
 package io.twinsite.server.verify;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Checksums;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -8,7 +9,6 @@ import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** The replicated state of one document or tombstone: everything but its CAS, lock and local attributes. */
 record KeyDigest(Key key, Version version, VersionVector vector, boolean deleted, long digest) {
@@ -21,17 +21,12 @@ record KeyDigest(Key key, Version version, VersionVector vector, boolean deleted
         header.writeBoolean(metadata.deleted());
         header.writeInt(document.content().flags());
         document.content().userAttributes().writeTo(header);
-        MessageDigest hash = createHash();
+        if (document.content().hasExpiry()) {
+            header.writeLong(document.content().expiryMillis());
+        }
+        MessageDigest hash = Checksums.createSha256();
         hash.update(header.getBuffer(), 0, header.getSize());
         long digest = ByteBuffer.wrap(hash.digest(document.content().body())).getLong();
         return new KeyDigest(document.key(), metadata.version(), metadata.vector(), metadata.deleted(), digest);
-    }
-
-    private static MessageDigest createHash() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException(exception);
-        }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -49,7 +50,15 @@ class ChangeEncoderTest {
         for (Key key : KEYS) {
             for (long cas : new long[] {TIMESTAMP, Long.MAX_VALUE}) {
                 var writer = new ChangeWriter();
-                writer.writeChange(storedKind, key.getBytes(), 0, key.getBytes().length, TIMESTAMP, site, cas);
+                writer.writeChange(
+                        storedKind,
+                        CollectionName.DEFAULT,
+                        key.getBytes(),
+                        0,
+                        key.getBytes().length,
+                        TIMESTAMP,
+                        site,
+                        cas);
                 var run = new ChangeRun(ChangeCursor.parse(start), 1, writer.toByteArray());
 
                 List<String> lines = encodeLines(EnumSet.allOf(Change.Kind.class), List.of(run, run));
@@ -72,7 +81,7 @@ class ChangeEncoderTest {
     void givesCursorOfPageToLastRequestedChange() {
         var writer = new ChangeWriter();
         for (int kind : new int[] {ChangeView.IMPORT, ChangeView.PUT, ChangeView.PUT, ChangeView.IMPORT}) {
-            writer.writeChange(kind, new byte[] {'a'}, 0, 1, TIMESTAMP, Site.EAST, TIMESTAMP);
+            writer.writeChange(kind, CollectionName.DEFAULT, new byte[] {'a'}, 0, 1, TIMESTAMP, Site.EAST, TIMESTAMP);
         }
         var run = new ChangeRun(ChangeCursor.ofSequence(73), 4, writer.toByteArray());
 

@@ -3,7 +3,6 @@ package io.twinsite.partition.api;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the conflict records detected in {@code [sinceMillis, untilMillis)} that match every non-null component. */
@@ -21,13 +20,9 @@ public record ConflictFilter(
 
     public boolean matchesConflict(Key documentKey, Version loserVersion, long detectedMillis) {
         return (key == null || key.equals(documentKey))
-                && (keyPrefix == null || hasPrefix(documentKey.getBytes(), keyPrefix.getBytes()))
+                && (keyPrefix == null || documentKey.startsWith(keyPrefix))
                 && (origin == null || origin == loserVersion.site())
                 && detectedMillis >= sinceMillis
                 && detectedMillis < untilMillis;
-    }
-
-    private static boolean hasPrefix(byte[] bytes, byte[] prefix) {
-        return bytes.length >= prefix.length && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
     }
 }

@@ -26,7 +26,7 @@ public final class BodyDecoder {
         }
         var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content.body()));
         byte[] body = compressor.decompressBody(content.body(), dictionary);
-        return new Content(content.flags(), Content.RAW, body, content.userAttributes());
+        return content.withRawBody(body);
     }
 
     /** Compares what clients would read. The two sites may store one version in different encodings. */

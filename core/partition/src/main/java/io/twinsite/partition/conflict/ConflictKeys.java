@@ -2,6 +2,7 @@ package io.twinsite.partition.conflict;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import java.nio.ByteBuffer;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Builds the order-preserving keys of the conflict tables, which are also the positions and cursors of queries. */
 public final class ConflictKeys {
     private static final int ZERO_ESCAPE = 0xFF;
+
+    /** Follows a leading zero byte in no key of the default collection. */
+    private static final int COLLECTION_MARKER = 1;
 
     private ConflictKeys() {}
 
@@ -64,16 +68,29 @@ public final class ConflictKeys {
     }
 
     private static Key readKey(ByteReader reader) {
+        var collection = CollectionName.DEFAULT;
+        byte[] buffer = reader.getBuffer();
+        if (reader.getRemainingBytes() > 1
+                && buffer[reader.getPosition()] == 0
+                && buffer[reader.getPosition() + 1] == COLLECTION_MARKER) {
+            reader.skipBytes(2);
+            collection = CollectionName.readFrom(reader);
+        }
         var keyBytes = new ByteWriter();
         for (int keyByte = reader.readByte(); keyByte != 0 || reader.readByte() != 0; keyByte = reader.readByte()) {
             keyBytes.writeByte(keyByte);
         }
-        return new Key(keyBytes.toByteArray());
+        return new Key(collection, keyBytes.toByteArray());
     }
 
     // A zero byte is written as 00 FF and the terminator as 00 00, so a key sorts before its extensions.
     private static ByteWriter writeKey(Key key, boolean isTerminated) {
         var writer = new ByteWriter();
+        if (!key.getCollection().isDefault()) {
+            writer.writeByte(0);
+            writer.writeByte(COLLECTION_MARKER);
+            key.getCollection().writeTo(writer);
+        }
         for (byte keyByte : key.getBytes()) {
             writer.writeByte(keyByte);
             if (keyByte == 0) {

@@ -46,8 +46,7 @@ public final class BodyEncoder {
         int compressedBytes =
                 compressor.compressBody(content.getBodyBuffer(), content.getBodyOffset(), rawBytes, dictionary);
         if (compressedBytes < rawBytes) {
-            content.wrapBody(
-                    content.getFlags(), BodyCompressor.ENCODING, compressor.getOutputBuffer(), 0, compressedBytes);
+            content.replaceBody(BodyCompressor.ENCODING, compressor.getOutputBuffer(), 0, compressedBytes);
         }
     }
 

@@ -1,6 +1,8 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.AttributeRules;
+import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.AttributeEdit;
@@ -39,8 +41,26 @@ public final class RequestValidator {
         return null;
     }
 
-    /** Returns true only if {@link #validateRequest} would accept {@code write}. */
-    public static boolean isKnownValid(SmallWrite write) {
+    /** Refuses a write that the other site could not read. Nothing else can bring newer formats into a stream. */
+    public static @Nullable Failure validateClusterVersion(Request request, ClusterVersion clusterVersion) {
+        if (clusterVersion.isActive(ClusterVersion.COLLECTIONS) || !(request instanceof Request.Write)) {
+            return null;
+        }
+        return request.key().getCollection().isDefault() ? null : refuseFeature("collections", clusterVersion);
+    }
+
+    private static Failure refuseFeature(String feature, ClusterVersion clusterVersion) {
+        return new Failure(
+                ErrorCode.INVALID,
+                "both sites must be upgraded before %s can be used: cluster_version=%d, required=%d"
+                        .formatted(feature, clusterVersion.getActiveVersion(), ClusterVersion.COLLECTIONS));
+    }
+
+    /** Returns true only if {@link #validateRequest} and {@link #validateClusterVersion} would accept {@code write}. */
+    public static boolean isKnownValid(Key key, SmallWrite write, ClusterVersion clusterVersion) {
+        if (!key.getCollection().isDefault() && !clusterVersion.isActive(ClusterVersion.COLLECTIONS)) {
+            return false;
+        }
         String name = write.getAttributeName();
         return name == null
                 || (name.length() <= AttributePath.MAX_LENGTH

@@ -78,6 +78,7 @@ public final class ChangeFeed {
         advanceSequence(document.getChangeSequence());
         log.appendChange(
                 getKindCode(kind),
+                document.getCollection(),
                 document.getBuffer(),
                 document.getKeyOffset(),
                 document.getKeyLength(),
@@ -201,7 +202,15 @@ public final class ChangeFeed {
                 byte[] key = document.key().getBytes();
                 Version version = metadata.version();
                 int kind = getKindCode(getWriteKind(metadata));
-                changes.writeChange(kind, key, 0, key.length, version.timestamp(), version.site(), metadata.cas());
+                changes.writeChange(
+                        kind,
+                        document.key().getCollection(),
+                        key,
+                        0,
+                        key.length,
+                        version.timestamp(),
+                        version.site(),
+                        metadata.cas());
             }
         }
         List<ChangeRun> runs = changes.getCount() == 0

@@ -422,9 +422,9 @@ final class DocumentLock {
 
     private void saveRecord() {
         if (isLocked() || lockRecord.getQueueLength() > 0) {
-            state.putRecord(Table.LOCKS, key.getBytes(), lockRecord.encode());
+            state.putRecord(Table.LOCKS, LockRecord.encodeKey(key), lockRecord.encode());
         } else {
-            state.deleteRecord(Table.LOCKS, key.getBytes());
+            state.deleteRecord(Table.LOCKS, LockRecord.encodeKey(key));
             onRemoved.run();
             heldMismatches.sendReplies();
         }

@@ -169,7 +169,7 @@ public final class LockManager {
     }
 
     private @Nullable LockRecord findCommittedRecord(Key key) {
-        if (state.isRecordPending(Table.LOCKS, key.getBytes())) {
+        if (state.isRecordPending(Table.LOCKS, LockRecord.encodeKey(key))) {
             return LockRecord.readCommitted(state.getCommitted(), key);
         }
         var lock = locks.get(key);
@@ -265,8 +265,8 @@ public final class LockManager {
         var table = state.getCommitted().getTable(Table.LOCKS);
         var rows = table.scanRecords(new byte[0], null, LOAD_PAGE_RECORDS, Integer.MAX_VALUE);
         while (!rows.isEmpty()) {
-            rows.forEach(row ->
-                    addLock(new Key(row.key()), LockRecord.decode(row.value())).resume());
+            rows.forEach(row -> addLock(LockRecord.decodeKey(row.key()), LockRecord.decode(row.value()))
+                    .resume());
             rows = table.scanRecords(rows.getLast().getSuccessorKey(), null, LOAD_PAGE_RECORDS, Integer.MAX_VALUE);
         }
     }

@@ -4,11 +4,13 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
+import io.twinsite.model.Limits;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.shard.RemoteClocks;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.Table;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,7 @@ public final class LockRecord {
 
     /** Returns the committed record of {@code key}, or an empty one. */
     public static LockRecord readCommitted(AppliedState state, Key key) {
-        byte[] value = state.getTable(Table.LOCKS).getRecord(key.getBytes());
+        byte[] value = state.getTable(Table.LOCKS).getRecord(encodeKey(key));
         return value == null ? new LockRecord() : decode(value);
     }
 
@@ -157,5 +159,19 @@ public final class LockRecord {
     public LockStatus toStatus(long nowNanos, boolean isLockQueued) {
         long remainingMillis = isLocked() ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, expiryNanos - nowNanos)) : 0;
         return new LockStatus(isLocked(), remainingMillis, localWriteCount, getReplicatedWriteCount(), isLockQueued);
+    }
+
+    /** Any shorter row key can be a key of the default collection, so that of another is padded beyond that length. */
+    static byte[] encodeKey(Key key) {
+        if (key.getCollection().isDefault()) {
+            return key.getBytes();
+        }
+        var writer = new ByteWriter();
+        key.writeTo(writer);
+        return Arrays.copyOf(writer.toByteArray(), Math.max(writer.getSize(), Limits.MAX_KEY_BYTES + 1));
+    }
+
+    static Key decodeKey(byte[] rowKey) {
+        return rowKey.length <= Limits.MAX_KEY_BYTES ? new Key(rowKey) : Key.readFrom(new ByteReader(rowKey));
     }
 }

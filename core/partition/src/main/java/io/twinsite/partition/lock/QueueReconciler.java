@@ -39,7 +39,7 @@ public record QueueReconciler(AppliedState state) {
     }
 
     private void recountQueue(TableRecord row) {
-        var key = new Key(row.key());
+        var key = LockRecord.decodeKey(row.key());
         LockRecord lockRecord = LockRecord.decode(row.value());
         lockRecord.localWriteCount = 0;
         lockRecord.queuedBytes = 0;
@@ -68,6 +68,6 @@ public record QueueReconciler(AppliedState state) {
     }
 
     private void saveRecord(Key key, LockRecord lockRecord) {
-        state.getTable(Table.LOCKS).putRecord(key.getBytes(), lockRecord.encode());
+        state.getTable(Table.LOCKS).putRecord(LockRecord.encodeKey(key), lockRecord.encode());
     }
 }

@@ -1,5 +1,6 @@
 package io.twinsite.partition.shard;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.NodeClock;
@@ -22,6 +23,7 @@ public final class ShardContext {
     private final Site site;
     private final NodeClock clock;
     private SiteTime siteTime;
+    private ClusterVersion clusterVersion = ClusterVersion.createLatest();
     private final RandomGenerator random;
     private final StoreSettings settings;
     private final ShardStorage storage;
@@ -131,6 +133,14 @@ public final class ShardContext {
     /** Replaces the raw wall clock as the source of the running time. Call it before opening a partition. */
     public void setSiteTime(SiteTime siteTime) {
         this.siteTime = siteTime;
+    }
+
+    public void setClusterVersion(ClusterVersion clusterVersion) {
+        this.clusterVersion = clusterVersion;
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
     }
 
     public SiteTime getSiteTime() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
@@ -166,7 +167,15 @@ class ChangeFileFaultTest {
                 var key = Key.of("k".repeat(1 + random.nextInt(250)));
                 byte[] keyBytes = key.getBytes();
                 openLog(partition)
-                        .appendChange(ChangeView.PUT, keyBytes, 0, keyBytes.length, timestamp, Site.EAST, timestamp);
+                        .appendChange(
+                                ChangeView.PUT,
+                                CollectionName.DEFAULT,
+                                keyBytes,
+                                0,
+                                keyBytes.length,
+                                timestamp,
+                                Site.EAST,
+                                timestamp);
                 var cursor = FEED_ID.stampCursor(ChangeCursor.ofSequence(sequence));
                 history.add(new Change(cursor, key, Change.Kind.PUT, version, timestamp, false));
                 engine.getPartition(partition).markApplied(sequence);

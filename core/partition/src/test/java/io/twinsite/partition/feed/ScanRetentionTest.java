@@ -3,6 +3,7 @@ package io.twinsite.partition.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
@@ -49,7 +50,7 @@ class ScanRetentionTest {
     private void writeForOneMinute() {
         for (int index = 0; index < CHANGES_PER_MINUTE; index++) {
             byte[] key = Key.of(index + "k".repeat(240)).getBytes();
-            log.appendChange(ChangeView.PUT, key, 0, key.length, 1, Site.EAST, 1);
+            log.appendChange(ChangeView.PUT, CollectionName.DEFAULT, key, 0, key.length, 1, Site.EAST, 1);
         }
         engine.getPartition(0).markApplied(log.getLastSequence());
         engine.flushShards();

@@ -2,6 +2,7 @@ package io.twinsite.replicator.wire;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
@@ -20,6 +21,7 @@ final class MutationDecoder {
     private final Site sourceSite;
     private final ByteReader messages;
     private final ByteReader verbatim;
+    private CollectionName collection = CollectionName.DEFAULT;
     private byte[] previousKey = {};
     private long previousTimestamp;
     private int flags;
@@ -34,6 +36,11 @@ final class MutationDecoder {
     /** Adds the next mutation to {@code views}, whose last {@code predecessorCount} precede it in its message. */
     void readMutation(long sequence, MutationViews views, int predecessorCount) {
         int head = messages.readByte();
+        long expiryMillis = Content.NO_EXPIRY;
+        if ((head & WireFormat.KIND_MASK) == WireFormat.EXTENSION) {
+            expiryMillis = readExtension(head);
+            head = messages.readByte();
+        }
         var kind = Mutation.Kind.fromCode(head & WireFormat.KIND_MASK);
         MutationView earlier = (head & WireFormat.REPEATED_KEY) == 0 ? null : readReference(views, predecessorCount);
         Key key = earlier == null ? readKey() : earlier.getKey();
@@ -57,6 +64,18 @@ final class MutationDecoder {
         if (WireFormat.hasContent(kind)) {
             readContent(head, view.getContent());
         }
+        view.getContent().setExpiryMillis(expiryMillis);
+    }
+
+    /** Returns the expiry time. */
+    private long readExtension(int fields) {
+        if ((fields & ~(WireFormat.EXTENSION_COLLECTION | WireFormat.EXTENSION_EXPIRY)) != 0) {
+            throw new MalformedDataException("unknown mutation extension: fields=0x%02x".formatted(fields));
+        }
+        if ((fields & WireFormat.EXTENSION_COLLECTION) != 0) {
+            collection = CollectionName.readFrom(messages);
+        }
+        return (fields & WireFormat.EXTENSION_EXPIRY) == 0 ? Content.NO_EXPIRY : messages.readVarLong();
     }
 
     private MutationView readReference(MutationViews views, int predecessorCount) {
@@ -78,7 +97,7 @@ final class MutationDecoder {
         int suffixOffset = messages.skipBytes(suffixLength);
         previousKey = Arrays.copyOf(previousKey, prefixLength + suffixLength);
         System.arraycopy(messages.getBuffer(), suffixOffset, previousKey, prefixLength, suffixLength);
-        return new Key(previousKey);
+        return new Key(collection, previousKey);
     }
 
     private long readTimestamp() {

@@ -1,6 +1,7 @@
 package io.twinsite.replicator.wire;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
@@ -21,6 +22,7 @@ final class MutationEncoder {
     private final ByteWriter messages;
     private final ByteWriter verbatim;
     private final byte[] previousKey = new byte[Limits.MAX_KEY_BYTES];
+    private CollectionName collection = CollectionName.DEFAULT;
     private int previousKeyLength;
     private long previousTimestamp;
     private int previousFlags;
@@ -35,6 +37,7 @@ final class MutationEncoder {
 
     /** Starts another payload. */
     void clear() {
+        collection = CollectionName.DEFAULT;
         previousKeyLength = 0;
         previousTimestamp = 0;
         previousFlags = 0;
@@ -69,6 +72,7 @@ final class MutationEncoder {
     }
 
     private void writeMutation(MutationView mutation, @Nullable MutationView earlier, int distance) {
+        writeExtension(mutation);
         int vectorMode = selectVectorMode(mutation, earlier);
         boolean sameFormat = hasSameFormat(mutation.getContent());
         messages.writeByte(mutation.getKind().getCode()
@@ -90,6 +94,23 @@ final class MutationEncoder {
         }
         if (WireFormat.hasContent(mutation.getKind())) {
             writeContent(mutation.getContent(), sameFormat);
+        }
+    }
+
+    private void writeExtension(MutationView mutation) {
+        long expiryMillis = mutation.getContent().getExpiryMillis();
+        int fields = (collection.equals(mutation.getCollection()) ? 0 : WireFormat.EXTENSION_COLLECTION)
+                | (expiryMillis == Content.NO_EXPIRY ? 0 : WireFormat.EXTENSION_EXPIRY);
+        if (fields == 0) {
+            return;
+        }
+        messages.writeByte(WireFormat.EXTENSION | fields);
+        if ((fields & WireFormat.EXTENSION_COLLECTION) != 0) {
+            collection = mutation.getCollection();
+            collection.writeTo(messages);
+        }
+        if ((fields & WireFormat.EXTENSION_EXPIRY) != 0) {
+            messages.writeVarLong(expiryMillis);
         }
     }
 

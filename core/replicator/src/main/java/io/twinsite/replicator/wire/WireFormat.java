@@ -49,6 +49,16 @@ final class WireFormat {
     /** The key is given as the distance to an earlier mutation of the batch. */
     static final int REPEATED_KEY = 0x20;
 
+    /**
+     * From cluster version 4, a byte with this in place of the kind may precede a mutation. Its flags announce the fields
+     * that follow it. No earlier release accepts it.
+     */
+    static final int EXTENSION = 0;
+    /** The collection of this and the following keys of the payload, which starts with the default. */
+    static final int EXTENSION_COLLECTION = 0x10;
+    /** The expiry time of this mutation's content, which may be of any kind. */
+    static final int EXTENSION_EXPIRY = 0x20;
+
     // In all modes but the last, the version is the source site's and equals that site's vector entry.
     static final int VECTOR_MASK = 0xC0;
     static final int PEER_ENTRY_ZERO = 0x00;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 
 class PayloadCodecTest {
     private static final List<Mutation.Kind> KINDS = List.of(Mutation.Kind.values());
+    private static final List<CollectionName> COLLECTIONS = List.of(
+            CollectionName.DEFAULT, CollectionName.DEFAULT, CollectionName.parse("a"), CollectionName.parse("b.a"));
     private static final FrameHeader HEADER = new FrameHeader(7, 1, 2, 3);
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -120,8 +123,11 @@ class PayloadCodecTest {
                     random.nextLong(Long.MAX_VALUE) << random.nextInt(20),
                     random.nextInt(4) == 0 ? Site.EAST : Site.WEST);
             var vector = new VersionVector(random.nextInt(3) * 100_000L, 0).withVersion(version);
-            var key = Key.of("k".repeat(1 + 83 * random.nextInt(3)) + random.nextInt(2));
+            var key = Key.of(
+                    COLLECTIONS.get(random.nextInt(COLLECTIONS.size())),
+                    "k".repeat(1 + 83 * random.nextInt(3)) + random.nextInt(2));
             Content content = WireFormat.hasContent(kind) ? createContent() : Content.EMPTY;
+            content = content.withExpiry(random.nextInt(4) == 0 ? random.nextLong(1L << 42) : Content.NO_EXPIRY);
             mutations.add(new Mutation(100L + mutations.size(), kind, key, version, vector, content, 0));
         }
         return mutations;

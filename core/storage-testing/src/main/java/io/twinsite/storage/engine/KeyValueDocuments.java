@@ -3,6 +3,7 @@ package io.twinsite.storage.engine;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -154,7 +155,7 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
                 if (page.isFullBefore(position)) {
                     return page.buildPage(position);
                 }
-                var key = new Key(keyReader.readRaw(keyReader.getRemainingBytes()));
+                var key = new Key(CollectionName.readFrom(keyReader), keyReader.readRaw(keyReader.getRemainingBytes()));
                 var metadata = DocumentMetadata.readFrom(new ByteReader(record.value()));
                 page.addDocument(position, new Document(key, metadata, contentReader.apply(key)));
             }
@@ -168,7 +169,11 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     }
 
     private static byte[] encodeKey(Key key) {
-        return encodeKey(ScanOrder.getPosition(key), key.getBytes());
+        // Only keys of different collections with the same position can sort otherwise than in a scan.
+        var writer = new ByteWriter();
+        key.getCollection().writeTo(writer);
+        writer.writeRaw(key.getBytes(), 0, key.getBytes().length);
+        return encodeKey(ScanOrder.getPosition(key), writer.toByteArray());
     }
 
     private static byte[] encodeKey(long position, byte[] keyBytes) {

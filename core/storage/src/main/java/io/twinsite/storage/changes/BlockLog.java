@@ -2,6 +2,7 @@ package io.twinsite.storage.changes;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
@@ -57,8 +58,15 @@ final class BlockLog implements ChangeLog {
 
     @Override
     public void appendChange(
-            int kind, byte[] keyBuffer, int keyOffset, int keyLength, long timestamp, Site site, long cas) {
-        openBlock.writeChange(kind, keyBuffer, keyOffset, keyLength, timestamp, site, cas);
+            int kind,
+            CollectionName collection,
+            byte[] keyBuffer,
+            int keyOffset,
+            int keyLength,
+            long timestamp,
+            Site site,
+            long cas) {
+        openBlock.writeChange(kind, collection, keyBuffer, keyOffset, keyLength, timestamp, site, cas);
         lastSequence++;
         if (kind != ChangeView.IMPORT) {
             minTime = Math.min(minTime, Block.toTime(timestamp));
@@ -316,7 +324,15 @@ final class BlockLog implements ChangeLog {
     private void appendRingChange(RingReader.Change change) {
         byte[] key = change.key().getBytes();
         Version version = change.version();
-        appendChange(change.kind(), key, 0, key.length, version.timestamp(), version.site(), change.cas());
+        appendChange(
+                change.kind(),
+                CollectionName.DEFAULT,
+                key,
+                0,
+                key.length,
+                version.timestamp(),
+                version.site(),
+                change.cas());
     }
 
     // Omits a lost block, so the importer's chain starts after it.

@@ -1,6 +1,7 @@
 package io.twinsite.storage.changes;
 
 import io.twinsite.model.ByteReader;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -18,6 +19,7 @@ public final class ChangeView {
 
     static final int SITE_SHIFT = 3;
     static final int CAS_FLAG = 1 << 5;
+    static final int COLLECTION_FLAG = 1 << 6;
     static final int COUNTER_BITS = 16;
     static final int BASE_KEY_OFFSET = Long.BYTES + 1;
 
@@ -30,6 +32,7 @@ public final class ChangeView {
     private int baseBytes;
     private long baseTimestamp;
     private int flags;
+    private CollectionName namedCollection = CollectionName.DEFAULT;
     private int prefixLength;
     private int suffixOffset;
     private int suffixLength;
@@ -56,6 +59,9 @@ public final class ChangeView {
             return false;
         }
         flags = reader.readByte();
+        if ((flags & COLLECTION_FLAG) != 0) {
+            namedCollection = CollectionName.readFrom(reader);
+        }
         prefixLength = reader.readByte();
         suffixLength = reader.readByte();
         suffixOffset = reader.skipBytes(suffixLength);
@@ -66,6 +72,10 @@ public final class ChangeView {
 
     public int getKind() {
         return flags & KIND_MASK;
+    }
+
+    public CollectionName getCollection() {
+        return (flags & COLLECTION_FLAG) == 0 ? CollectionName.DEFAULT : namedCollection;
     }
 
     /** Returns an array that starts with the key, and is valid until the next call. */
@@ -80,7 +90,7 @@ public final class ChangeView {
     }
 
     public Key decodeKey() {
-        return new Key(Arrays.copyOf(readKeyBytes(), getKeyLength()));
+        return new Key(getCollection(), Arrays.copyOf(readKeyBytes(), getKeyLength()));
     }
 
     public long getTimestamp() {

@@ -1,6 +1,7 @@
 package io.twinsite.storage.changes;
 
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Site;
 import java.util.Arrays;
 
@@ -12,7 +13,14 @@ public final class ChangeWriter {
     private int count;
 
     public void writeChange(
-            int kind, byte[] keyBuffer, int keyOffset, int keyLength, long timestamp, Site site, long cas) {
+            int kind,
+            CollectionName collection,
+            byte[] keyBuffer,
+            int keyOffset,
+            int keyLength,
+            long timestamp,
+            Site site,
+            long cas) {
         if (count++ == 0) {
             baseTimestamp = timestamp;
             baseKeyLength = keyLength;
@@ -28,7 +36,13 @@ public final class ChangeWriter {
                 keyOffset,
                 keyOffset + keyLength);
         int prefixLength = mismatchIndex < 0 ? keyLength : mismatchIndex;
-        bytes.writeByte(kind | (site.getId() << ChangeView.SITE_SHIFT) | (cas == timestamp ? 0 : ChangeView.CAS_FLAG));
+        bytes.writeByte(kind
+                | (site.getId() << ChangeView.SITE_SHIFT)
+                | (cas == timestamp ? 0 : ChangeView.CAS_FLAG)
+                | (collection.isDefault() ? 0 : ChangeView.COLLECTION_FLAG));
+        if (!collection.isDefault()) {
+            collection.writeTo(bytes);
+        }
         bytes.writeByte(prefixLength);
         bytes.writeByte(keyLength - prefixLength);
         bytes.writeRaw(keyBuffer, keyOffset + prefixLength, keyLength - prefixLength);

@@ -90,12 +90,14 @@ final class DocumentReader {
     }
 
     long computeFingerprint(Key key) {
-        return shared.fingerprintHasher().hashBytesToLong(key.getBytes());
+        return shared.fingerprintHasher().hashBytesToLong(key.getBytes())
+                ^ key.getCollection().getHash();
     }
 
     long computeFingerprint(RecordView record) {
         return shared.fingerprintHasher()
-                .hashBytesToLong(record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
+                        .hashBytesToLong(record.getBuffer(), record.getKeyOffset(), record.getKeyLength())
+                ^ record.getCollection().getHash();
     }
 
     Content readContent(Key key, IndexEntry entry, boolean includesBody) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -162,7 +163,9 @@ class ChangeStoreTest {
         appendChanges(log, 10);
         byte[] reference = flushLog(log);
         var _ = log.restoreChanges(10, new ByteReader(commonReference));
-        IntStream.range(0, 10).forEach(_ -> log.appendChange(ChangeView.PUT, new byte[1], 0, 1, 1, Site.WEST, 1));
+        IntStream.range(0, 10)
+                .forEach(_ ->
+                        log.appendChange(ChangeView.PUT, CollectionName.DEFAULT, new byte[1], 0, 1, 1, Site.WEST, 1));
         flushLog(log);
 
         restartStore();
@@ -253,7 +256,8 @@ class ChangeStoreTest {
         for (int round = 0; round < 4; round++) {
             long startBytes = threads.getCurrentThreadAllocatedBytes();
             for (int index = 0; index < 100_000; index++) {
-                log.appendChange(ChangeView.PUT, key, 0, key.length, getTimestamp(index), Site.EAST, 1);
+                log.appendChange(
+                        ChangeView.PUT, CollectionName.DEFAULT, key, 0, key.length, getTimestamp(index), Site.EAST, 1);
             }
             allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
             flushLog(log);
@@ -368,7 +372,14 @@ class ChangeStoreTest {
                     byte[] key = createKey(sequence).getBytes();
                     long timestamp = getTimestamp(sequence);
                     log.appendChange(
-                            ChangeView.PUT, key, 0, key.length, timestamp, Site.EAST, timestamp + sequence % 2);
+                            ChangeView.PUT,
+                            CollectionName.DEFAULT,
+                            key,
+                            0,
+                            key.length,
+                            timestamp,
+                            Site.EAST,
+                            timestamp + sequence % 2);
                 });
     }
 

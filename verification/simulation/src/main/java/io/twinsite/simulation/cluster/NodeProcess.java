@@ -1,5 +1,6 @@
 package io.twinsite.simulation.cluster;
 
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.partition.compression.DictionaryRegistry;
@@ -252,7 +253,8 @@ public final class NodeProcess {
                 transport,
                 leaders,
                 healthDriver.getHealth(),
-                backlogBytes);
+                backlogBytes,
+                ClusterVersion.createLatest());
         var shard = new Shard(shardIndex, cluster.getSettings().toShardSettings(node.getId(), shardCount), environment);
         shard.openReplicas(cluster.getInitialMemberships());
         shard.setMembers(cluster.getNodes().stream().map(SimulatedNode::getId).toList());

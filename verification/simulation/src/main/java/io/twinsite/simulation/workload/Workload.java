@@ -1,5 +1,6 @@
 package io.twinsite.simulation.workload;
 
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends reads, writes, deletes, imports and locks for a few shared keys to both sites. Every put has a unique body. */
@@ -62,9 +62,7 @@ public final class Workload {
             }
         }
         int partitionCount = cluster.getSettings().partitionCount();
-        keys = IntStream.range(0, partitionCount * scheduler.pickElement(List.of(3, 8, 24)))
-                .mapToObj(index -> Key.of("pallet-" + index))
-                .toList();
+        keys = createKeys(partitionCount * scheduler.pickElement(List.of(3, 8, 24)), partitionCount);
         // A short list gives a narrow mix, such as one in which a deposed leader gets no write to block on.
         transactionCodes = scheduler
                 .getRandom()
@@ -75,6 +73,23 @@ public final class Workload {
                 .dividedBy(Math.ceilDiv(partitionCount, 4));
         maxLockDuration = Duration.ofMillis(
                 scheduler.pickElement(List.of(100, 100, 1000, 1000, 3000, 3000, Limits.MAX_LOCK_MILLIS)));
+    }
+
+    /** A quarter of the keys share a collection, and a quarter differ from a hotter key only in their collection. */
+    private static List<Key> createKeys(int keyCount, int partitionCount) {
+        var hottestKeyByPartition = new TreeMap<Integer, Key>();
+        var keys = new ArrayList<Key>();
+        for (int index = 0; index < keyCount; index++) {
+            Key key = Key.of("pallet-" + index);
+            Key hottestKey = hottestKeyByPartition.computeIfAbsent(key.getPartition(partitionCount), _ -> key);
+            keys.add(
+                    switch (index % 4) {
+                        case 1 -> new Key(CollectionName.parse("pallets"), key.getBytes());
+                        case 3 -> new Key(CollectionName.of("fleet", "c" + index), hottestKey.getBytes());
+                        default -> key;
+                    });
+        }
+        return keys;
     }
 
     /** Adds the requests that distinguish {@code profile}, at a random time. */
