@@ -363,9 +363,9 @@ public final class Partition implements StateMachine {
         if (buffer[0] == EntryCodec.FORMAT) {
             state.getFragments().clear();
             if (leader != null) {
-                leader.getState().commitEntry(index, length);
+                leader.getState().commitEntry(index, length, /* isLogPayload= */ true);
             } else {
-                applyFollowerEntry(index, buffer, length);
+                applyFollowerEntry(index, buffer, length, /* isLogPayload= */ true);
             }
             return;
         }
@@ -375,19 +375,19 @@ public final class Partition implements StateMachine {
             byte[] entry = state.getFragments().assembleEntry(index, payload);
             if (entry != null) {
                 entry = ReleasedEntries.convertEntry(state.getPartition(), entry);
-                applyFollowerEntry(index, entry, entry.length);
+                applyFollowerEntry(index, entry, entry.length, /* isLogPayload= */ false);
             }
         } else if (state.getFragments().skipPayload(index, payload)) {
-            leader.getState().commitEntry(index, EntryFragments.getEntryBytes(payload));
+            leader.getState().commitEntry(index, EntryFragments.getEntryBytes(payload), /* isLogPayload= */ false);
         } else {
             leader.getState().onFragmentCommitted();
         }
     }
 
-    private void applyFollowerEntry(long index, byte[] buffer, int length) {
+    private void applyFollowerEntry(long index, byte[] buffer, int length, boolean isLogPayload) {
         // A reading that arrives long after a restart is a worse bound than the recovered one that it replaces.
         state.getClock().addProcessUptime(log.getRecoveredIndex());
-        state.applyEntry(index, buffer, length);
+        state.applyEntry(index, buffer, length, isLogPayload);
     }
 
     private static byte[] trimPayload(byte[] buffer, int length) {

@@ -66,6 +66,14 @@ public interface DocumentTable {
         }
     }
 
+    /**
+     * Like {@link #putEncoded}, for a record whose buffer starts with the payload of the partition's log entry {@code
+     * logIndex}. The engine may refer to the log instead of copying the record.
+     */
+    default void putLogged(RecordView document, long logIndex) {
+        putEncoded(document);
+    }
+
     /** Removes {@code key} without leaving a tombstone. Does nothing if it is absent. */
     void removeDocument(Key key);
 

@@ -340,7 +340,7 @@ public final class LeaderState {
     }
 
     /** Applies the oldest proposed entry and notifies its listeners. */
-    public void commitEntry(long index, int entryBytes) {
+    public void commitEntry(long index, int entryBytes, boolean isLogPayload) {
         var entry = proposedEntries.element();
         if (entry.getPayloadBytes() != entryBytes) {
             throw new IllegalStateException(
@@ -349,7 +349,7 @@ public final class LeaderState {
         }
         long oldLastSequence = committed.getHeader().getValue(HeaderField.LAST_SEQUENCE);
         try {
-            committed.applyEntry(index, entry.getPayload(), entryBytes);
+            committed.applyEntry(index, entry.getPayload(), entryBytes, isLogPayload);
         } catch (CorruptionException damage) {
             // The entry stays, so that close answers its listeners.
             entry.copyPayload();

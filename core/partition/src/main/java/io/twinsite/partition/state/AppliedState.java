@@ -40,6 +40,9 @@ public final class AppliedState {
     /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
     private long loadedSequence;
 
+    /** The index of the current entry if it is the log's payload, and otherwise 0. */
+    private long payloadIndex;
+
     // The current entry's latest write, which is stored late so that a drain stores only the last of a key's writes,
     // and
     // the record that is being read. Both are empty between entries.
@@ -84,8 +87,13 @@ public final class AppliedState {
         clock.resetReading(Long.MAX_VALUE);
     }
 
-    /** Applies a committed entry of the current format, on the leader as on a follower. */
-    public void applyEntry(long index, byte[] buffer, int length) {
+    /**
+     * Applies a committed entry of the current format, on the leader as on a follower.
+     *
+     * @param isLogPayload whether the log holds these bytes at {@code index}: they were neither joined nor converted
+     */
+    public void applyEntry(long index, byte[] buffer, int length, boolean isLogPayload) {
+        payloadIndex = isLogPayload ? index : 0;
         long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
         long oldEpochId = header.getValue(HeaderField.FEED_EPOCH_ID);
         long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
@@ -236,7 +244,7 @@ public final class AppliedState {
             }
             case CONTENT_LOSS -> storage.putLostDocument(record.getKey(), record.decodeMetadata());
             default -> {
-                storage.getDocuments().putEncoded(record);
+                storeRecord(record);
                 if (effect == DocumentEffect.IMPORT) {
                     changeFeed.recordChange(record, Change.Kind.IMPORT);
                 }
@@ -263,10 +271,18 @@ public final class AppliedState {
     private void flushUnstoredRecord() {
         if (!unstoredRecord.isEmpty()) {
             try {
-                storage.getDocuments().putEncoded(unstoredRecord);
+                storeRecord(unstoredRecord);
             } finally {
                 unstoredRecord.clear();
             }
+        }
+    }
+
+    private void storeRecord(RecordView record) {
+        if (payloadIndex == 0) {
+            storage.getDocuments().putEncoded(record);
+        } else {
+            storage.getDocuments().putLogged(record, payloadIndex);
         }
     }
 

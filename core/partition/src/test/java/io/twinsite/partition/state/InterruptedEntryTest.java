@@ -36,7 +36,8 @@ class InterruptedEntryTest {
         EntryCodec.writeHeader(expectedHeader, newHeader, writer);
         EntryCodec.writeEffect(new Effect.ReplaceMutation(mutation), writer);
 
-        assertThatThrownBy(() -> state.applyEntry(expectedIndex + 1, writer.getBuffer(), writer.getSize()))
+        assertThatThrownBy(() -> state.applyEntry(
+                        expectedIndex + 1, writer.getBuffer(), writer.getSize(), /* isLogPayload= */ false))
                 .isInstanceOf(DamagedPartitionException.class);
 
         assertThat(storage.getAppliedIndex()).isEqualTo(expectedIndex);
@@ -66,12 +67,13 @@ class InterruptedEntryTest {
         EntryCodec.writeEffect(new Effect.AppendMutation(appended), writer);
         EntryCodec.writeEffect(new Effect.ReplaceMutation(stored), writer);
         long index = state.getStorage().getAppliedIndex() + 1;
-        assertThatThrownBy(() -> state.applyEntry(index, writer.getBuffer(), writer.getSize()))
+        assertThatThrownBy(
+                        () -> state.applyEntry(index, writer.getBuffer(), writer.getSize(), /* isLogPayload= */ false))
                 .isInstanceOf(DamagedPartitionException.class);
 
         site.getKeyValueStore().putValue(chunkKey, chunk);
         state.reloadHeader();
-        state.applyEntry(index, writer.getBuffer(), writer.getSize());
+        state.applyEntry(index, writer.getBuffer(), writer.getSize(), /* isLogPayload= */ false);
 
         assertThat(log.readMutations(stored.sequence(), Integer.MAX_VALUE)).containsExactly(stored, appended);
     }

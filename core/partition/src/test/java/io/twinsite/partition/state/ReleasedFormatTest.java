@@ -78,6 +78,6 @@ class ReleasedFormatTest {
 
     private static void applyReleasedEntry(AppliedState state, String entryHex) {
         byte[] entry = ReleasedEntries.convertEntry(0, HexFormat.of().parseHex(entryHex));
-        state.applyEntry(2, entry, entry.length);
+        state.applyEntry(2, entry, entry.length, /* isLogPayload= */ false);
     }
 }

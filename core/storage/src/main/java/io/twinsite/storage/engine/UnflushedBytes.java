@@ -13,12 +13,6 @@ public final class UnflushedBytes {
         backlogByteCount += delta;
     }
 
-    public void runUncounted(Runnable action) {
-        long previousByteCount = byteCount;
-        action.run();
-        byteCount = previousByteCount;
-    }
-
     long getByteCount() {
         return byteCount + backlogByteCount;
     }

@@ -157,7 +157,7 @@ public final class LogStructuredEngine implements StorageEngine {
         var storeThreads = environment.createExecutor("engine-store-read", STORE_READ_THREAD_COUNT);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             var readScope = new ReadScope();
-            int slotCount = Math.ceilDiv(options.partitionCount(), options.shardCount()) * CachedDocuments.SLOT_COUNT;
+
             List<PartitionIndex> shardIndexes = IntStream.iterate(
                             shardIndex,
                             partition -> partition < indexes.size(),
@@ -169,7 +169,6 @@ public final class LogStructuredEngine implements StorageEngine {
                     shared,
                     addResource(new SegmentAppender(segments, segmentBytes)),
                     addResource(new IndexFlusher(indexFiles, shardIndexes, options.flushBytes())),
-                    addResource(new CacheSlots(slotCount)),
                     readScope);
             var shard = new BufferedShard(
                     shardIndex,

@@ -36,7 +36,6 @@ final class SegmentBackend implements DocumentBackend {
 
     private final IndexUpdateQueue updateQueue;
     private final IndexFlusher indexFlusher;
-    private final CacheSlots cacheSlots;
     private final DocumentLoader loader;
     private final RecordCodec codec = new RecordCodec();
 
@@ -45,10 +44,8 @@ final class SegmentBackend implements DocumentBackend {
             SharedComponents shared,
             SegmentAppender appender,
             IndexFlusher indexFlusher,
-            CacheSlots cacheSlots,
             ReadScope readScope) {
         this.loader = new DocumentLoader(shared, readScope);
-        this.cacheSlots = cacheSlots;
         this.shardIndex = shardIndex;
         this.shared = shared;
         this.appender = appender;
@@ -58,8 +55,7 @@ final class SegmentBackend implements DocumentBackend {
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
-        var documents = new SegmentDocuments(partition, unflushedBytes);
-        return new CachedDocuments(partition, documents, cacheSlots, unflushedBytes);
+        return new SegmentDocuments(partition, unflushedBytes);
     }
 
     @Override

@@ -23,7 +23,6 @@ class ApplyAllocationTest {
     /** The checksum objects of one record, which only the optimizing compiler removes. A key takes more. */
     private static final int MAX_BYTES_PER_RECORD = 56;
 
-    /** One key stays in the write-back cache, and the others miss it. */
     @ParameterizedTest
     @ValueSource(ints = {1, WRITE_COUNT})
     void buildsNoObjectForPutOrImport(int keyCount) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 /** Runs a simulated year in which the amount of data is constant and every hour fills a segment. */
 class EngineAgingTest {
-    /** Too large for the write-back cache, so that every write reaches a segment. */
     private static final int BODY_BYTES = 1100;
 
     private static final int WRITES_PER_HOUR = 56;

@@ -80,8 +80,7 @@ class SegmentBackendTest {
         try (var segments = new SegmentTable(directory);
                 var index = new PartitionIndex(0, segments);
                 var compactor = new SegmentCompactor(segments, List.of(index));
-                var appender = new SegmentAppender(segments, SEGMENT_BYTES);
-                var cacheSlots = new CacheSlots(CachedDocuments.SLOT_COUNT)) {
+                var appender = new SegmentAppender(segments, SEGMENT_BYTES)) {
             var prefetcher = new Prefetcher(segments, Runnable::run);
             var epochs = new ReclamationEpochs(1);
             var sorter = new SegmentSorter(compactor, Duration.ZERO);
@@ -103,7 +102,7 @@ class SegmentBackendTest {
                     Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), fingerprintHasher, prefetcher, prefetcher, epochs, collector);
-            var backend = new SegmentBackend(0, shared, appender, indexFlusher, cacheSlots, new ReadScope());
+            var backend = new SegmentBackend(0, shared, appender, indexFlusher, new ReadScope());
             test.accept(backend, segments);
         }
     }
