@@ -33,6 +33,7 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     private long remainingOperationCount = Long.MAX_VALUE;
     private boolean isNextSyncFailing;
     private boolean isEvictingPages;
+    private boolean isOutOfDescriptors;
     private int deletedFileCount;
     private Runnable waitListener = () -> {};
     private LongConsumer cacheMissListener = _ -> {};
@@ -59,6 +60,11 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     /** Lets {@code operationCount} more writes, syncs and directory changes succeed, and fails all later ones. */
     public void failAfterOperations(long operationCount) {
         remainingOperationCount = operationCount;
+    }
+
+    /** Makes {@link #readUncached} fail as it does while the process can open no file. */
+    public void setOutOfDescriptors(boolean isOutOfDescriptors) {
+        this.isOutOfDescriptors = isOutOfDescriptors;
     }
 
     /** Inverts one random bit of one random file, if the disk holds any data. */
@@ -146,6 +152,9 @@ public final class MemoryDisk implements Disk, SegmentDisk {
 
     @Override
     public void readUncached(String name, long position, ByteBuffer target) throws IOException {
+        if (isOutOfDescriptors) {
+            throw new IOException(name + ": Too many open files");
+        }
         waitForDevice();
         MemoryFile file = getFile(name);
         target.put(file.readBytes(position, Math.clamp(file.getSizeBytes() - position, 0, target.remaining())));

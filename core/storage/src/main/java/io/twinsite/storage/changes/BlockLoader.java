@@ -4,10 +4,12 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.storage.NotResidentException;
 import io.twinsite.storage.ReadScope;
+import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ final class BlockLoader {
     private long cachedBytes;
 
     private static final class Entry {
-        /** False if no thread could take the load. */
+        /** False if no thread could take the load, or it failed and may succeed later. */
         CompletableFuture<Boolean> load = new CompletableFuture<>();
 
         byte @Nullable [] records;
@@ -43,7 +45,11 @@ final class BlockLoader {
         this.threads = threads;
     }
 
-    /** Returns the records of the first of {@code blocks}, or null if they are lost. The others are loaded with it. */
+    /**
+     * Returns the records of the first of {@code blocks}, or null if they are lost. The others are loaded with it.
+     *
+     * @throws UncheckedIOException after a transient failure of a blocking read, which cannot wait for a later one
+     */
     byte @Nullable [] readRecords(List<Block> blocks) {
         Block block = blocks.getFirst();
         if (!scope.isNonBlocking()) {
@@ -61,27 +67,35 @@ final class BlockLoader {
             }
             removeEntry(block);
         }
-        if (nextTick.isDone()) {
-            nextTick = new CompletableFuture<>();
-        }
-        throw new NotResidentException(nextTick);
+        throw createRetryException();
     }
 
-    /** Searches {@code blocks} in one load, because they may exceed the cache. */
+    /** Searches {@code blocks} in one load, because they may exceed the cache. Throws like {@link #readRecords}. */
     boolean searchBlocks(List<Block> blocks, Key key, Version version) {
         if (!scope.isNonBlocking()) {
             return findVersion(blocks, key, version);
         }
         CompletableFuture<?> search = scope.getOrStartLoad(
                 new SearchId(blocks.getLast(), key, version),
-                () -> ReadScope.submitRead(threads, () -> findVersion(blocks, key, version), false));
+                () -> ReadScope.submitRead(
+                        threads, () -> Optional.of(findVersion(blocks, key, version)), Optional.empty()));
         ReadScope.throwIfRunning(search);
-        return search.join().equals(true);
+        if (search.join().equals(Optional.empty())) {
+            throw createRetryException();
+        }
+        return search.join().equals(Optional.of(true));
     }
 
-    /** Lets the reads that found no room try again. */
+    /** Lets the reads that found no room, or failed, try again. */
     void tick() {
         nextTick.complete(null);
+    }
+
+    private NotResidentException createRetryException() {
+        if (nextTick.isDone()) {
+            nextTick = new CompletableFuture<>();
+        }
+        return new NotResidentException(nextTick);
     }
 
     private boolean findVersion(List<Block> blocks, Key key, Version version) {

@@ -9,6 +9,7 @@ import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.storage.ChangeLog;
 import io.twinsite.storage.migration.RingReader;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,9 +104,8 @@ final class BlockLog implements ChangeLog {
         if (buffer != null) {
             view.wrap(buffer, block.offset(), block.sizeBytes());
         } else {
-            byte[] records = store.getLoader().readRecords(listBlocksToLoad(index, sequence + maxCount - 1));
+            byte[] records = loadRecords(listBlocksToLoad(index, sequence + maxCount - 1), index + 1);
             if (records == null) {
-                removeOldestBlocks(index + 1);
                 return null;
             }
             view.wrap(records);
@@ -142,7 +142,11 @@ final class BlockLog implements ChangeLog {
                 }
             }
         }
-        return !storedBlocks.isEmpty() && store.getLoader().searchBlocks(storedBlocks, key, version);
+        try {
+            return !storedBlocks.isEmpty() && store.getLoader().searchBlocks(storedBlocks, key, version);
+        } catch (UncheckedIOException _) {
+            return false;
+        }
     }
 
     @Override
@@ -211,6 +215,19 @@ final class BlockLog implements ChangeLog {
             count++;
         }
         removeOldestBlocks(count);
+    }
+
+    /** Returns the records of the first of {@code loadedBlocks}, or null. Their loss removes the oldest {@code lostCount}. */
+    private byte @Nullable [] loadRecords(List<Block> loadedBlocks, int lostCount) {
+        try {
+            byte[] records = store.getLoader().readRecords(loadedBlocks);
+            if (records == null) {
+                removeOldestBlocks(lostCount);
+            }
+            return records;
+        } catch (UncheckedIOException _) {
+            return null;
+        }
     }
 
     private long getOpenSequence() {
@@ -342,11 +359,12 @@ final class BlockLog implements ChangeLog {
             byte[] buffer = block.page().buffer;
             byte[] records = buffer != null
                     ? Arrays.copyOfRange(buffer, block.offset(), block.offset() + block.sizeBytes())
-                    : store.getLoader()
-                            .readRecords(remainingBlocks.stream()
+                    : loadRecords(
+                            remainingBlocks.stream()
                                     .limit(MAX_LOADED_BLOCK_COUNT)
                                     .takeWhile(next -> next.page().buffer == null)
-                                    .toList());
+                                    .toList(),
+                            /* lostCount= */ 0);
             remainingBlocks.removeFirst();
             if (records != null) {
                 var item = new ByteWriter();

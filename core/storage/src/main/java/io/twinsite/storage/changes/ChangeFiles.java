@@ -1,10 +1,14 @@
 package io.twinsite.storage.changes;
 
 import io.twinsite.storage.FreeSpace;
+import io.twinsite.storage.disk.MediaErrors;
 import io.twinsite.storage.migration.RingReader;
 import io.twinsite.storage.segment.SegmentDisk;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +31,9 @@ public final class ChangeFiles {
 
     /** The files take at most this fraction of the space that is free beside them. */
     private static final int FREE_SPACE_DIVISOR = 3;
+
+    /** A file whose reads fail for this long counts as damaged, whatever the error. */
+    private static final long READ_RETRY_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final SegmentDisk disk;
     private final ChangeRetention retention;
@@ -79,7 +86,6 @@ public final class ChangeFiles {
     /** Appends {@code batch} to the shard's {@code previousFile} or a new one. Returns that file, or null on a failure. */
     @Nullable
     BlockFile writeBatch(Batch batch, @Nullable BlockFile previousFile) {
-        long sizeBytes = batch.computeSizeBytes();
         BlockFile file = beginWrite(previousFile);
         try (var output = disk.openSegmentFile(file.name)) {
             if (file.sizeBytes == 0) {
@@ -87,16 +93,20 @@ public final class ChangeFiles {
                 disk.syncDirectory();
             }
             batch.writeTo(output, file, file.sizeBytes);
-            return file;
         } catch (IOException exception) {
             LOGGER.warn("cannot save the recent changes: file={}", disk.describeFile(file.name), exception);
+            discardFailedWrite(file);
             return null;
-        } finally {
-            endWrite(file, sizeBytes, batch.getBlockCount());
         }
+        endWrite(file, batch.computeSizeBytes(), batch.getBlockCount());
+        return file;
     }
 
-    /** Returns the records of {@code block}, whose page has left memory, or null if they are lost. */
+    /**
+     * Returns the records of {@code block}, whose page has left memory, or null if they are lost.
+     *
+     * @throws UncheckedIOException if a later read may succeed, as after a lack of file descriptors
+     */
     byte @Nullable [] readRecords(Block block) {
         BlockFile file = block.page().file;
         if (file == null || file.isDeleted) {
@@ -105,16 +115,20 @@ public final class ChangeFiles {
         try {
             byte[] records =
                     new FileReader(disk, file).readBytes(block.page().filePosition + block.offset(), block.sizeBytes());
-            if (!block.matchesRecords(records)) {
-                throw new IOException("checksum mismatch: lastSequence=" + block.lastSequence());
+            recordSuccessfulRead(file);
+            if (block.matchesRecords(records)) {
+                return records;
             }
-            return records;
+            logUnreadableFile(file, new IOException("checksum mismatch: lastSequence=" + block.lastSequence()));
         } catch (IOException exception) {
+            if (!isDamage(exception) && recordTransientFailure(file)) {
+                throw new UncheckedIOException(exception);
+            }
             if (!file.isDeleted) {
                 logUnreadableFile(file, exception);
             }
-            return null;
         }
+        return null;
     }
 
     /** Returns the content of a ring file of release 0.3.0; no bytes if it is absent or unreadable. */
@@ -237,6 +251,42 @@ public final class ChangeFiles {
         file.lastWriteNanos = nowNanos;
         file.sizeBytes += sizeBytes;
         file.blockCount += blockCount;
+    }
+
+    // The bytes of a partial write would take space that no size accounts for.
+    private void discardFailedWrite(BlockFile file) {
+        try (var output = disk.openSegmentFile(file.name)) {
+            output.truncateTo(file.sizeBytes);
+        } catch (IOException exception) {
+            LOGGER.warn("cannot truncate the recent changes: file={}", disk.describeFile(file.name), exception);
+        }
+        if (file.sizeBytes == 0) {
+            removeFile(file);
+            deleteFiles(List.of(file));
+        }
+        endWrite(file, 0, 0);
+    }
+
+    private synchronized void removeFile(BlockFile file) {
+        files.remove(file);
+    }
+
+    private static boolean isDamage(IOException readFailure) {
+        return readFailure instanceof EOFException
+                || readFailure instanceof NoSuchFileException
+                || MediaErrors.isFileDamage(readFailure);
+    }
+
+    private synchronized void recordSuccessfulRead(BlockFile file) {
+        file.firstReadFailureNanos = null;
+    }
+
+    /** Returns whether the read should be repeated. */
+    private synchronized boolean recordTransientFailure(BlockFile file) {
+        if (file.firstReadFailureNanos == null) {
+            file.firstReadFailureNanos = nowNanos;
+        }
+        return nowNanos - file.firstReadFailureNanos < READ_RETRY_TIMEOUT_NANOS;
     }
 
     private void logUnreadableFile(BlockFile file, IOException cause) {

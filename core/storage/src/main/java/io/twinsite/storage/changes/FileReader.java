@@ -3,6 +3,7 @@ package io.twinsite.storage.changes;
 import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.segment.SegmentDisk;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -32,7 +33,7 @@ final class FileReader {
             buffer.limit(Math.ceilDiv(skippedBytes + byteCount, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES);
             disk.readUncached(file.name, position + offset - skippedBytes, buffer);
             if (buffer.position() < skippedBytes + byteCount) {
-                throw new IOException("short read: position=%d, length=%d".formatted(position, length));
+                throw new EOFException("short read: position=%d, length=%d".formatted(position, length));
             }
             buffer.get(skippedBytes, bytes, offset, byteCount);
             offset += byteCount;

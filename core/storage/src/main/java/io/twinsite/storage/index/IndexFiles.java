@@ -89,8 +89,8 @@ public final class IndexFiles {
     }
 
     /** Deletes the files that no recovery can need. Only the thread that scrubs may call it. */
-    public void deleteObsoleteFiles(boolean isUrgent) {
-        for (long fileNumber : takeObsoleteNumbers()) {
+    public void deleteObsoleteFiles(boolean isUrgent, boolean isSpaceScarce) {
+        for (long fileNumber : takeObsoleteNumbers(isSpaceScarce)) {
             deleteFile(getDataName(fileNumber), !isUrgent);
             deleteFile(getParityName(fileNumber), /* isPaced= */ false);
         }
@@ -176,9 +176,10 @@ public final class IndexFiles {
     }
 
     // The files from before the start stay until a commit has made the recovered rows durable, and while they may hold
-    // a lost index, which a later start may be able to load.
-    private synchronized List<Long> takeObsoleteNumbers() {
-        var obsoleteNumbers = hasCommitted && lostIndexCount == 0
+    // a lost index, which a later start may be able to load. A full node needs the space for that index's replacement,
+    // and frees its segments too.
+    private synchronized List<Long> takeObsoleteNumbers(boolean isSpaceScarce) {
+        var obsoleteNumbers = hasCommitted && (lostIndexCount == 0 || isSpaceScarce)
                 ? unreferencedNumbers
                 : unreferencedNumbers.tailSet(lastRecoveredFileNumber, false);
         List<Long> numbers = List.copyOf(obsoleteNumbers);

@@ -113,7 +113,7 @@ final class GarbageCollector {
             sealOpenSegments(planner);
         }
         boolean isUrgent = space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION;
-        indexFiles.deleteObsoleteFiles(isUrgent);
+        indexFiles.deleteObsoleteFiles(isUrgent, space.isScarce());
         if (segments.deleteSurplusFile(space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos, isUrgent)) {
             return 0;
         }

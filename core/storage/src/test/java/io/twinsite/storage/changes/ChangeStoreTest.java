@@ -222,6 +222,55 @@ class ChangeStoreTest {
     }
 
     @Test
+    void repeatsReadsAndKeepsChangesAfterTransientFailure() {
+        ChangeLog log = openLog(0);
+        writeForMinutes(log, 3);
+        Supplier<Boolean> search = () -> log.containsVersion(createKey(7), new Version(getTimestamp(7), Site.EAST));
+        Supplier<ChangeLog.Slice> read = () -> log.readChanges(CHANGES_PER_MINUTE + 1, 3);
+
+        disk.setOutOfDescriptors(true);
+        for (int second = 0; second < 20; second++) {
+            for (Supplier<?> query : List.of(search, read)) {
+                assertThatThrownBy(() -> scope.runRead(true, query)).isInstanceOf(NotResidentException.class);
+            }
+            advanceTime(Duration.ofSeconds(1));
+        }
+        assertThat(read.get()).as("blocking read").isNull();
+        disk.setOutOfDescriptors(false);
+
+        assertThat(runUntilResident(search)).isTrue();
+        assertThat(runUntilResident(read).count()).isEqualTo(3);
+        assertThat(log.getFirstSequence()).isOne();
+    }
+
+    @Test
+    void dropsChangesWhoseReadsFailForOverOneMinute() {
+        ChangeLog log = openLog(0);
+        writeForMinutes(log, 3);
+
+        disk.setOutOfDescriptors(true);
+
+        assertThat(runUntilResident(() -> log.readChanges(1, 1))).isNull();
+        assertThat(log.getFirstSequence()).isGreaterThan(1);
+    }
+
+    @Test
+    void evictsNoChangesForFailedWrites() {
+        ChangeLog idleLog = openLog(0);
+        writeForMinutes(idleLog, 1);
+        List<String> fileNames = disk.listFiles();
+        long usedBytes = disk.getUsedBytes();
+        disk.setCapacityBytes(usedBytes + 100);
+
+        writeForMinutes(openLog(1), 20);
+
+        assertThat(disk.listFiles()).isEqualTo(fileNames);
+        assertThat(files.getDiskBytes()).isEqualTo(usedBytes);
+        assertThat(idleLog.getFirstSequence()).isOne();
+        assertCorrectChanges(idleLog);
+    }
+
+    @Test
     void servesEveryReaderIfTheirBlocksExceedTheCache() {
         var logs =
                 new ArrayList<>(IntStream.range(0, 600).mapToObj(this::openLog).toList());
@@ -337,8 +386,20 @@ class ChangeStoreTest {
 
     private void advanceTime(Duration duration) {
         nowNanos += duration.toNanos();
+        scope.expireLoads(nowNanos);
         store.tick(nowNanos);
         runPendingLoads();
+    }
+
+    private <T> T runUntilResident(Supplier<T> read) {
+        for (int second = 0; second < 70; second++) {
+            try {
+                return scope.runRead(true, read);
+            } catch (NotResidentException _) {
+                advanceTime(Duration.ofSeconds(1));
+            }
+        }
+        return scope.runRead(true, read);
     }
 
     private void runPendingLoads() {

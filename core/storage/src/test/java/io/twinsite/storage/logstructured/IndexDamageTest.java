@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.PartitionModel;
 import io.twinsite.storage.index.StoredIndexes;
 import io.twinsite.storage.index.StoredIndexes.BlockLocation;
@@ -158,6 +159,23 @@ class IndexDamageTest {
         try (var engine = new SimulatedEngine(disks)) {
             assertIntact(engine, List.of(), List.of());
         }
+    }
+
+    @Test
+    void deletesFilesOfLostIndexOnFullDisk() {
+        disks.store().deleteValue(block.rowKey());
+        try (var engine = new SimulatedEngine(disks)) {
+            for (int round = 0; round < 4; round++) {
+                storeDocuments(engine, listDocuments(2));
+            }
+            assertThat(disks.indexDisk().listFiles()).contains(block.fileName());
+
+            engine.getEngine().setFreeSpace(new FreeSpace(1 << 20, true));
+            engine.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(disks.indexDisk().listFiles()).doesNotContain(block.fileName(), block.parityName());
+        assertDamagedUntilRebuilt(List.of(DAMAGED_PARTITION));
     }
 
     private void assertFileIsReplaced() {
