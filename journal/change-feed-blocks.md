@@ -59,6 +59,14 @@ The first guess for the 0.61 was a limit per connection at the server; there is 
 of it at the queue's monitor, which preempted feed readers probably held. In the last run the nodes refused 86,000 requests as overloaded, and both
 runs were starved of CPU, so they show no limit of the importer. Its event loop took about 3 µs per import with the lock.
 
+## Faults
+
+| Case | Cause | Change |
+|---|---|---|
+| A lack of file descriptors dropped a block and all older ones | Every `IOException` counted as damage | Only a media error, a missing or short file and a wrong checksum do. Other reads are repeated for a minute |
+| Failed writes evicted intact files | Their size and their blocks were counted | The file is truncated, or deleted if it is new |
+| Simulator seed 41009191: a gap, marked `coalesced` | We suspected its full disks, wrongly. A wiped site's rebuild applied 613 changes in one step, which exceeded the simulator's limit of 8 KiB per partition before the checker read them. The product's limit is 1 GiB | The checker also reads during a step, and still rejects every gap |
+
 ## Open
 
 - Saturation on an idle machine has not been measured with a delay of 0.

@@ -8,6 +8,7 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.RecoveryState;
+import io.twinsite.simulation.cluster.Branch;
 import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * clients never got an answer, so the checkers need not search for a possible order.
  */
 final class CommitHistory implements Invariant {
+    /** The feed's limit is scaled down so far that one step can exceed it. It always retains this many changes. */
+    private static final int MAX_UNRECORDED_CHANGE_COUNT = 64;
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final Map<GroupId, Positions> positionsByGroup = new HashMap<>();
@@ -211,6 +215,33 @@ final class CommitHistory implements Invariant {
         }
         var positions = positionsByGroup.computeIfAbsent(replica.group(), _ -> new Positions());
         recordRebuild(replica, positions);
+        recordChanges(replica, positions);
+        watchChanges(replica, replica.getBranch(), positions);
+        if (replica.getQueries().getStatus().lastSequence() > positions.streamSequence) {
+            for (var mutation : readIntactMutations(replica, positions.streamSequence + 1)) {
+                Violation.checkThat(
+                        mutation.sequence() == ++positions.streamSequence,
+                        "the mutation log has a gap",
+                        replica,
+                        mutation);
+                recordMutation(site, mutation);
+            }
+        }
+    }
+
+    /** Records the changes of a long step while it applies them. */
+    private void watchChanges(Replica replica, Branch branch, Positions positions) {
+        long lastSequence = replica.getQueries().watchChanges(() -> {
+            if (isIntact(replica.group()) && replica.getBranch().equals(branch)) {
+                watchChanges(replica, branch, positions);
+            }
+        });
+        if (lastSequence - positions.changeSequence >= MAX_UNRECORDED_CHANGE_COUNT) {
+            recordChanges(replica, positions);
+        }
+    }
+
+    private void recordChanges(Replica replica, Positions positions) {
         var page =
                 replica.getQueries().readChanges(ChangeCursor.ofSequence(positions.changeSequence), Integer.MAX_VALUE);
         for (var change : page.changes()) {
@@ -222,7 +253,7 @@ final class CommitHistory implements Invariant {
             if (change.kind() == Change.Kind.DELETE) {
                 positions.lastDeleteSequence = positions.changeSequence;
             }
-            getDocument(site, change.key())
+            getDocument(replica.group().site(), change.key())
                     .getStates()
                     .add(new DocumentHistory.State(
                             scheduler.getNowNanos(),
@@ -230,16 +261,6 @@ final class CommitHistory implements Invariant {
                             change.kind(),
                             change.version(),
                             change.cas()));
-        }
-        if (replica.getQueries().getStatus().lastSequence() > positions.streamSequence) {
-            for (var mutation : readIntactMutations(replica, positions.streamSequence + 1)) {
-                Violation.checkThat(
-                        mutation.sequence() == ++positions.streamSequence,
-                        "the mutation log has a gap",
-                        replica,
-                        mutation);
-                recordMutation(site, mutation);
-            }
         }
     }
 
