@@ -23,6 +23,11 @@ is therefore elided.
 - A follower below half the reserve caught up faster than garbage collection freed the data that it replaced. It now takes a quarter of
   its headroom per second. The limit on staged snapshots also counts the bytes written since the last measurement.
 
+**A backlog that arrives at once.** `FullDiskTest` hung once after a restart. With 1,000 documents waiting and 160 to 512 KiB free above
+the simulated reserve, it hung in six of six runs. Three leaders took their whole shares within 90 ms, which by design was the whole headroom. The
+last message of each, the log's spare segments and the index took the rest. A shard now takes a twelfth, which halves the rate above. Twelve
+runs then left at least 84 KiB above the exhausted level (`takesNoMoreBacklogThanItCanFlushAfterRestartJustAboveReserve`).
+
 **Still open.** A follower that is behind must store the puts in its leader's log before their deletes. If they exceed its space, it
 stays behind until space is added. A slower catch-up cannot help there. A snapshot would fit, but a follower cannot tell that before
 it is exhausted, and it would then have to discard its copy first.

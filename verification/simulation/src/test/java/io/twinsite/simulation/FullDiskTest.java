@@ -54,6 +54,21 @@ class FullDiskTest {
         assertThat(scenario.getDocument(EAST, DOCUMENT_COUNT - 1)).isInstanceOf(Response.Found.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {160, 256, 512})
+    void takesNoMoreBacklogThanItCanFlushAfterRestartJustAboveReserve(int roomKibibytes) {
+        Runnable healLink = scenario.cutLink();
+        assertThat(putUntilRefused(WEST)).isEqualTo(DOCUMENT_COUNT);
+        eastNodes.forEach(
+                node -> node.getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() + (roomKibibytes << 10)));
+
+        healLink.run();
+        restartEast();
+
+        assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
+        verifyOnlyPutsAreRefused();
+    }
+
     @Test
     void refusesNothingWhileOneNodeIsFull() {
         SimulatedNode fullNode = eastNodes.getFirst();

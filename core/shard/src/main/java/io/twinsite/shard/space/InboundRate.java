@@ -21,6 +21,12 @@ public final class InboundRate {
     /** A message is stored once in the log and once in the engine. */
     private static final int DISK_BYTES_PER_COST_BYTE = 2 * LEADER_NODE_COUNT;
 
+    /**
+     * The leaders can take their shares within one measurement. The other half of the headroom covers the message with
+     * which each passes its share, the log's spare segments, the index and the retained changes.
+     */
+    private static final int HEADROOM_DIVISOR = 2;
+
     /** A shard takes messages in the first third of its slot. The rest covers their commit, measurement and report. */
     private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
 
@@ -78,7 +84,7 @@ public final class InboundRate {
     }
 
     private boolean hasHeadroom(int partition, double costBytes) {
-        long requiredBytes = (long) (costBytes * DISK_BYTES_PER_COST_BYTE * shardCount);
+        long requiredBytes = (long) (costBytes * DISK_BYTES_PER_COST_BYTE * HEADROOM_DIVISOR * shardCount);
         return site.getMinHeadroomBytes() >= requiredBytes
                 || raft.hasReachableQuorum(partition, node -> site.getHeadroomBytes(node) >= requiredBytes);
     }
